@@ -13,6 +13,8 @@ A locum's right to prescribe should end with the shift, on every server, also on
 | **Reads leave it out, and a write follows** | Chosen. |
 
 ## How it fits
+This is format 4. From format 5 on, [one merge rule](one-rule-for-ends.md) takes the place of the versions below.
+
 The end is a value in the group, so it is set in the member's own change, under the same rights. It holds an entryUUID: a DN would miss a rename, and the member would stay for ever.
 Such groups are found through a class and the index of classes, so no index was added. A directory without any pays one comparison for each look at someone's groups.
 

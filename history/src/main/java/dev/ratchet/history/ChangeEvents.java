@@ -8,6 +8,7 @@ import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.change.Provenance;
 import dev.ratchet.directory.change.Provenance.Prior;
 import dev.ratchet.directory.entry.BoundName;
+import dev.ratchet.directory.state.StoredEnd;
 import dev.ratchet.history.ValueChange.Form;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Stamp;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,18 +83,17 @@ final class ChangeEvents {
         case Edit.Replace edit -> changes.put(edit.attribute(), replaced(edit, prior));
         case Edit.Restate(String attribute, _, List<byte[]> values) ->
             changes.put(attribute, replaced(new Edit.Replace(attribute, values), prior));
+        case Edit.Value edit when edit.attribute().equals(Types.MEMBER_END.name()) -> {
+          edit(changes, edit.attribute(), edit.value(), edit.present());
+          if (StoredEnd.leaving(edit.value()) instanceof Edit.Member leaving) {
+            member(changes, op.id(), leaving);
+          }
+        }
         case Edit.Value edit -> edit(changes, edit.attribute(), edit.value(), edit.present());
         case Edit.NamingValue edit -> edit(changes, edit.attribute(), edit.value(), true);
         case Edit.MemberName edit ->
             edit(changes, edit.kind().attribute(), edit.value(), edit.present());
-        case Edit.Member edit -> {
-          edit(
-              changes,
-              edit.kind().attribute(),
-              BoundName.of(edit.target()).bytes(),
-              edit.present());
-          membership(op.id(), edit);
-        }
+        case Edit.Member edit -> member(changes, op.id(), edit);
         default -> {}
       }
     }
@@ -107,7 +108,7 @@ final class ChangeEvents {
         kept.add(
             ReadAccess.secret(type)
                 ? new ValueChange(attribute, Form.SECRET, List.of(), List.of())
-                : change);
+                : asWritten(type, change));
       }
     });
     return kept;
@@ -139,7 +140,19 @@ final class ChangeEvents {
     }
   }
 
-  private void membership(long group, Edit.Member edit) {
+  private static ValueChange asWritten(AttributeType type, ValueChange change) {
+    UnaryOperator<List<byte[]>> written = values -> values.stream().map(StoredEnd::shown).toList();
+    return type.equals(Types.MEMBER_END)
+        ? new ValueChange(
+            change.attribute(),
+            change.form(),
+            written.apply(change.before()),
+            written.apply(change.after()))
+        : change;
+  }
+
+  private void member(Map<String, ValueChange> changes, long group, Edit.Member edit) {
+    edit(changes, edit.kind().attribute(), BoundName.of(edit.target()).bytes(), edit.present());
     if (edit.target() != group) {
       Map<String, ValueChange> change = new HashMap<>();
       edit(change, Types.MEMBER_OF.name(), BoundName.of(group).bytes(), edit.present());

@@ -5,7 +5,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.dynamic.DynamicGroups;
-import dev.ratchet.directory.dynamic.EndedMembers;
+import dev.ratchet.directory.entry.EndedMembers;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
@@ -16,6 +16,7 @@ import dev.ratchet.directory.request.ServerWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.storage.StoreClosedException;
+import dev.ratchet.directory.write.MemberExpiry;
 import dev.ratchet.directory.write.Pauses;
 import dev.ratchet.directory.write.Rehearsal;
 import dev.ratchet.directory.write.SignInNames;
@@ -30,7 +31,6 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.Callers;
 import dev.ratchet.security.access.ConfigurationCheck;
-import dev.ratchet.security.access.MemberExpiry;
 import dev.ratchet.security.access.PasswordResult;
 import dev.ratchet.security.access.PasswordWrites;
 import dev.ratchet.security.access.ReadAccess;
@@ -139,7 +139,7 @@ public final class Security implements AutoCloseable {
             clock,
             timer);
     passwordWrites = new PasswordWrites(directory, configuration, pool, authenticator, clock);
-    directory.published().endedMembers = new EndedMembers(directory, clock)::now;
+    directory.published().endMembershipsBy(new EndedMembers(directory.published(), clock));
     Periodic.schedule(
         timer,
         "member-expiry",

@@ -16,7 +16,10 @@ public final class ChangeSize {
   public static int parts(List<Op> ops) {
     int parts = ops.size();
     for (Op op : ops) {
-      parts += editsOf(op).size();
+      for (Edit edit : editsOf(op)) {
+        // A link of this kind only goes with the add of a former member.
+        parts += edit instanceof Edit.Member link && !link.kind().namesEntries() ? 0 : 1;
+      }
     }
     return parts;
   }

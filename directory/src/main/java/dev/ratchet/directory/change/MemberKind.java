@@ -1,6 +1,7 @@
 package dev.ratchet.directory.change;
 
 import dev.ratchet.model.MalformedException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,9 @@ public enum MemberKind {
   MEMBER(1, "member"),
   UNIQUE_MEMBER(2, "uniqueMember"),
   MEMBER_UID(3, "memberUid");
+
+  /** Those that {@link #namesEntries name entries}. */
+  public static final List<MemberKind> OF_ENTRIES = List.of(MEMBER, UNIQUE_MEMBER);
 
   private static final MemberKind[] ALL = values();
 

@@ -2,7 +2,9 @@ package dev.ratchet.directory.dynamic;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.entry.EntriesOfClass;
 import dev.ratchet.directory.storage.RowWatch;
+import dev.ratchet.schema.Types;
 import java.util.Collection;
 import java.util.Optional;
 
@@ -15,11 +17,15 @@ public final class DynamicGroups {
     this.directory = directory;
     entries =
         new EntriesOfClass<>(
-            directory,
+            directory.published(),
             DynamicGroup.CLASS,
-            entry ->
-                Optional.of(new DynamicGroup(entry, directory))
-                    .filter(_ -> entry.isWithin(EntryId.BASE) && entry.has(DynamicGroup.URL)));
+            id ->
+                Optional.ofNullable(directory.getEvenIfHidden(id))
+                    .filter(entry -> entry.isWithin(EntryId.BASE) && entry.has(DynamicGroup.URL))
+                    .filter(entry ->
+                        DynamicGroup.isAmong(
+                            entry.values(Types.OBJECT_CLASS.attr()), entry.schema()))
+                    .map(entry -> new DynamicGroup(entry, directory)));
   }
 
   Directory directory() {

@@ -329,13 +329,20 @@ public final class Entry implements FilterTarget {
     return groups;
   }
 
-  /** Whether it holds {@code target} by reference, as of the time when the target was read. */
+  /**
+   * Whether it stores a reference to {@code target}, be it past its end, as of the time when the
+   * target was read.
+   */
   public boolean hasMember(MemberKind kind, Entry target) {
     return target.linkedTo(id(), kind);
   }
 
   /** The groups that hold this entry by reference. Some of them may be deleted. */
   public long[] linkedGroups(MemberKind kind) {
+    return new ShownEnds(lookup).lasting(storedLinks(kind), this);
+  }
+
+  private long[] storedLinks(MemberKind kind) {
     return new OverruledMembers(lookup, new NameResolver(lookup)).groupsOf(this, kind);
   }
 
@@ -371,7 +378,7 @@ public final class Entry implements FilterTarget {
   boolean linkedTo(long group, MemberKind kind) {
     // A search for someone's groups asks the same entry about each of them.
     if (links == null || linksKind != kind) {
-      links = linkedGroups(kind);
+      links = storedLinks(kind);
       linksKind = kind;
     }
     return Ids.contains(links, group);

@@ -14,15 +14,13 @@ import dev.ratchet.schema.ValueTest;
 import dev.ratchet.schema.View;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.UUID;
 
 /**
  * Answers the terms of a filter for one {@link Entry}, without listing its members or its groups.
  */
 record EntryMatcher(Entry entry, EntryFinder lookup) {
   boolean hasMembers(Attr attr, MemberKind kind) {
-    int ended = entry.row().hasMembers(kind) ? Members.ended(lookup, entry.id()).size() : 0;
+    int ended = entry.row().hasMembers(kind) ? new ShownEnds(lookup).ended(entry.id()).length : 0;
     return entry.members(kind, ended + 1).size() > ended
         || (ended > 0 && entry.attribute(attr) != null)
         || anyWithOption(attr, (_, _, _) -> true);
@@ -49,6 +47,7 @@ record EntryMatcher(Entry entry, EntryFinder lookup) {
         && !attr.type().holdsNames()
         && !StrayReferences.possibleIn(attr.type())
         && !LaterLockout.involves(attr)
+        && !attr.equals(ShownEnds.ATTR)
         && !attr.type().equals(Types.NS_ACCOUNT_LOCK)
         && !attr.type().equals(Types.PWD_END_TIME)
         && !entry.conflicted()
@@ -72,7 +71,7 @@ record EntryMatcher(Entry entry, EntryFinder lookup) {
     Dn dn = term.dn();
     if (kind != null) {
       Entry target = dn == null || !entry.row().hasMembers(kind) ? null : lookup.named(dn);
-      if (target != null && hasEnded(target)) {
+      if (target != null && new ShownEnds(lookup).hasEnded(entry.id(), target)) {
         return false;
       }
       return (target != null && target.linkedTo(entry.id(), kind))
@@ -83,11 +82,6 @@ record EntryMatcher(Entry entry, EntryFinder lookup) {
           && Ids.contains(entry.groupsOnce(), group.id());
     }
     return anyValue(term.attr(), term);
-  }
-
-  private boolean hasEnded(Entry member) {
-    Set<UUID> ended = Members.ended(lookup, entry.id());
-    return !ended.isEmpty() && ended.contains(member.uuid());
   }
 
   boolean inChain(Attr attr, Dn dn) {

@@ -33,7 +33,7 @@ final class EntryStamps {
       }
     }
     for (MemberLink link : entry.row().state().links()) {
-      if (lookup.entry(link.group()) instanceof Entry group) {
+      if (link.kind() != MemberLink.BREAK && lookup.entry(link.group()) instanceof Entry group) {
         stamps.accept(
             new Stamped(Types.MEMBER_OF.name(), group.dnBytes(), link.present(), link.stamp()));
       }

@@ -15,6 +15,7 @@ import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Dn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,12 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,11 +44,13 @@ public final class Members {
   private final CachedStore store;
   private final StoredTexts texts;
   private final OverruledMembers overruled;
+  private final ShownEnds ends;
 
   public Members(EntryFinder lookup) {
     this.lookup = lookup;
     store = lookup.published().store();
     texts = new StoredTexts(lookup);
+    ends = new ShownEnds(lookup);
     overruled = new OverruledMembers(lookup, new NameResolver(lookup));
   }
 
@@ -62,13 +63,16 @@ public final class Members {
     long usn = lookup.published().appliedUsn();
     MemberList all = lookup.published().memberLists().linked(group, kind);
     long[] unlinked = lookup.namesFor(group, () -> overruled.links(group, kind, all.ids(), usn));
-    return all.without(unlinked, kind.attribute());
+    return all.without(unlinked, kind.attribute()).without(ends.ended(group), kind.attribute());
   }
 
   /** Visits the group's live values that are kept as names. */
   public static void named(
       PublishedState published, Entry group, MemberKind kind, Predicate<MemberText> visitor) {
-    new StoredTexts(new EntryFinder(published)).shown(group.id(), kind, visitor);
+    Members members = new Members(new EntryFinder(published));
+    long[] ended = members.ends.ended(group.id());
+    members.texts.shown(
+        group.id(), kind, text -> Ids.contains(ended, text.holder()) || visitor.test(text));
   }
 
   /** The entries that the group keeps as names, including those that an undelete would show. */
@@ -133,15 +137,6 @@ public final class Members {
     }
     MemberList linked = linked(group.id(), kind);
     List<byte[]> named = namedValues(group.id(), kind);
-    List<Entry> ended = endedEntries(group.id());
-    if (!ended.isEmpty()) {
-      linked = linked.without(ended.stream().mapToLong(Entry::id).sorted().toArray(), attr.name());
-      named =
-          named.stream()
-              .filter(
-                  name -> ended.stream().noneMatch(member -> Arrays.equals(name, member.dnBytes())))
-              .toList();
-    }
     return attribute(attr, named.isEmpty() ? linked : linked.and(named, attr.name()));
   }
 
@@ -152,7 +147,21 @@ public final class Members {
   /** Leaves out a name whose holder is a member by reference too, or by another text. */
   List<byte[]> namedValues(long group, MemberKind kind) {
     TextListing listing = lookup.listing(group, kind);
-    return lookup.namesFor(group, listing::values);
+    return lookup.namesFor(
+        group,
+        () -> kind.namesEntries() ? withoutEnded(listing.values(), group) : listing.values());
+  }
+
+  private List<byte[]> withoutEnded(List<byte[]> names, long group) {
+    Set<Dn> ended = new HashSet<>();
+    for (long id : names.isEmpty() ? new long[0] : ends.ended(group)) {
+      if (lookup.entry(id) instanceof Entry member) {
+        ended.add(member.dn());
+      }
+    }
+    return ended.isEmpty()
+        ? names
+        : names.stream().filter(name -> !ended.contains(Dn.parseOrNull(name))).toList();
   }
 
   /** Visits the live entries that the group holds by reference. */
@@ -348,32 +357,7 @@ public final class Members {
 
   /** The groups that hold an entry directly, in order. Some may have been deleted. */
   long[] groupsOf(Entry member) {
-    long[] groups = storedGroupsOf(member);
-    Map<Long, Set<UUID>> ended =
-        groups.length == 0 ? Map.of() : lookup.published().endedMembers.get();
-    return ended.isEmpty()
-        ? groups
-        : Arrays.stream(groups)
-            .filter(group ->
-                !(ended.get(group) instanceof Set<UUID> gone && gone.contains(member.uuid())))
-            .toArray();
-  }
-
-  /** The members whose time is up. Readers no longer see them, but a write must, to remove them. */
-  static Set<UUID> ended(EntryFinder lookup, long group) {
-    return lookup.published().endedMembers.get().getOrDefault(group, Set.of());
-  }
-
-  private List<Entry> endedEntries(long group) {
-    Set<UUID> ended = ended(lookup, group);
-    return ended.isEmpty()
-        ? List.of()
-        : lookup.namesFor(
-            group,
-            () ->
-                ended.stream()
-                    .flatMap(uuid -> Stream.ofNullable(lookup.find(tree -> tree.find(uuid))))
-                    .toList());
+    return ends.lasting(storedGroupsOf(member), member);
   }
 
   private long[] storedGroupsOf(Entry member) {

@@ -28,6 +28,8 @@ final class StoredAttributes {
   private @Nullable List<Attribute> stored;
   private @Nullable List<Attribute> attributes;
   private @Nullable Map<Attr, NamedValues> named;
+  private @Nullable Attribute ends;
+  private boolean hasReadEnds;
 
   StoredAttributes(Entry entry, EntryFinder lookup) {
     this.entry = entry;
@@ -78,6 +80,13 @@ final class StoredAttributes {
   }
 
   private @Nullable Attribute shown(Attribute attribute) {
+    if (attribute.attr().equals(ShownEnds.ATTR)) {
+      if (!hasReadEnds) {
+        ends = new ShownEnds(lookup).attribute(entry);
+        hasReadEnds = true;
+      }
+      return ends;
+    }
     return namesEntries(attribute.attr(), attribute.ber(), attribute.berOffset())
         ? named(attribute).shown()
         : attribute;
@@ -133,7 +142,7 @@ final class StoredAttributes {
     }
     return anyInRow((attr, ber, offset, length) ->
         wanted.test(attr)
-            && (namesEntries(attr, ber, offset)
+            && (dependsOnEntries(attr, ber, offset)
                 ? passes(new Attribute(attr, ber, offset, length), test)
                 : test.test(attr, ber, offset, length)));
   }
@@ -156,7 +165,7 @@ final class StoredAttributes {
       // A value takes two bytes at least.
       if (end - at > 2 * max && Ber.count(bytes, at) > max) {
         Attr attr = lookup.catalog().attr(bytes, at);
-        if (namesEntries(attr, bytes, at) && wanted.test(attr)) {
+        if (dependsOnEntries(attr, bytes, at) && wanted.test(attr)) {
           return true;
         }
       }
@@ -174,6 +183,10 @@ final class StoredAttributes {
       }
     }
     return false;
+  }
+
+  private static boolean dependsOnEntries(Attr attr, byte[] ber, int offset) {
+    return namesEntries(attr, ber, offset) || attr.equals(ShownEnds.ATTR);
   }
 
   private static boolean namesEntries(Attr attr, byte[] ber, int offset) {

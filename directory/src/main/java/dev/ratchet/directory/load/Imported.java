@@ -11,6 +11,7 @@ import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.state.Ber;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.ImportedRecord;
+import dev.ratchet.directory.state.MemberEnd;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
+import java.util.stream.Stream;
 
 /** Spools an imported entry's attributes, in the form in which they are stored. For one thread. */
 @SuppressWarnings("BadInstanceof")
@@ -105,6 +107,9 @@ final class Imported {
       if (attr.equals(Types.OWNER.attr())) {
         Set<ByteBuffer> unbound = unbound(attributes);
         held.add(column(attr), values.stream().map(value -> owner(value, unbound)).toList());
+      } else if (attr.equals(Types.OBJECT_CLASS.attr())
+          && attributes.containsKey(Types.MEMBER_END.attr())) {
+        held.add(column(attr), withClassOfEnds(values));
       } else if (columns.get(attr) instanceof Column column) {
         held.add(column, values);
       } else if (MemberKind.of(attr.type().name()) instanceof MemberKind kind) {
@@ -134,6 +139,14 @@ final class Imported {
     out.varLong(seconds(attributes, Types.CREATE_TIMESTAMP, modified)).varLong(modified);
     out.unsignedByte(memberKinds);
     write(held, out);
+  }
+
+  /** Ends are found by it. */
+  private static List<byte[]> withClassOfEnds(List<byte[]> classes) {
+    return classes.stream()
+            .anyMatch(name -> MemberEnd.CLASS.equalsIgnoreCase(new String(name, UTF_8)))
+        ? classes
+        : Stream.concat(classes.stream(), Stream.of(MemberEnd.CLASS.getBytes(UTF_8))).toList();
   }
 
   private static Set<ByteBuffer> unbound(Map<Attr, List<byte[]>> attributes) {

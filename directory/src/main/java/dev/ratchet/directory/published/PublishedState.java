@@ -28,14 +28,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.UUID;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +70,7 @@ public final class PublishedState {
   /** How far the whole site shows the journal. Later changes are not folded yet. */
   public volatile LongSupplier commonUsn = () -> Long.MAX_VALUE;
 
-  /** By each group's ID, the entryUUIDs of the members that it still stores after their end. */
-  public volatile Supplier<Map<Long, Set<UUID>>> endedMembers = Map::of;
+  private final AtomicReference<@Nullable TimedGroups> timedGroups = new AtomicReference<>();
 
   private final CachedStore store;
   private final DirectoryIdentity identity;
@@ -119,6 +118,17 @@ public final class PublishedState {
 
   public long nowSeconds() {
     return clock.millis() / 1000;
+  }
+
+  public void endMembershipsBy(TimedGroups groups) {
+    timedGroups.set(groups);
+  }
+
+  public TimedGroups timedGroups(Supplier<TimedGroups> ifNone) {
+    if (timedGroups.get() == null) {
+      timedGroups.compareAndSet(null, ifNone.get());
+    }
+    return Objects.requireNonNull(timedGroups.get());
   }
 
   public long purgedTombstones() {

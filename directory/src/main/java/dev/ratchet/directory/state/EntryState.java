@@ -112,6 +112,7 @@ public final class EntryState {
         case Edit.RemovedSpellings e ->
             set(e.attribute()).merge(Removals.of(e.hashes(), stamp.version()));
         case Edit.SeenMoves _ -> {}
+        case Edit.Member e when e.kind() == MemberLink.BREAK -> {}
         case Edit.Member e -> hasMembers(e.kind());
         case Edit.MemberName e -> hasMembers(e.kind());
       }

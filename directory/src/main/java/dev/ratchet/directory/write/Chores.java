@@ -21,6 +21,7 @@ final class Chores {
   final LookAlikeConflicts lookAlikes;
   private final MembersWithOptions membersWithOptions;
   private final FrozenMembers frozenMembers;
+  private final UnmarkedGroups unmarkedGroups;
   private final List<Thread> threads;
   private boolean rewritten;
   private boolean thawed;
@@ -32,6 +33,7 @@ final class Chores {
     lookAlikes = new LookAlikeConflicts(writer, directory);
     membersWithOptions = new MembersWithOptions(directory, writer);
     frozenMembers = new FrozenMembers(writer, directory);
+    unmarkedGroups = new UnmarkedGroups(writer, directory);
     long periodMillis =
         ThreadLocalRandom.current()
             .nextLong(1000L * MIN_PERIOD_SECONDS, 1000L * MAX_PERIOD_SECONDS);
@@ -42,11 +44,13 @@ final class Chores {
                 "deleted-numbers", 0, periodMillis, () -> writer.numbers().held.catchUp().get()),
             repeating("member-options", periodMillis, periodMillis, this::rewriteMembers),
             repeating("frozen-members", periodMillis, periodMillis, this::removeFrozenMembers),
+            repeating("unmarked-groups", periodMillis, periodMillis, unmarkedGroups::markAll),
             repeating("returning-members", PROMPT_MILLIS, PROMPT_MILLIS, returningMembers::sendOwn),
             repeating("look-alikes", PROMPT_MILLIS, PROMPT_MILLIS, lookAlikes::markLosers));
   }
 
   void start() {
+    unmarkedGroups.noteFormat();
     threads.forEach(Thread::start);
   }
 

@@ -1,5 +1,7 @@
 package dev.ratchet.directory.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.change.Edit;
@@ -17,6 +19,7 @@ import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.MemberEnd;
 import dev.ratchet.directory.state.RemovalRules;
 import dev.ratchet.directory.state.RemovedValues;
 import dev.ratchet.schema.Attr;
@@ -35,6 +38,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plays modifications on one entry, checks the result against the schema, and gives net edits. */
@@ -43,6 +47,7 @@ final class EntryEditor {
   private static final List<byte[]> SOME_VALUE = List.of(new byte[] {'0'});
 
   private static final Attr OBJECT_CLASS = Types.OBJECT_CLASS.attr();
+  private static final byte[] TIMED_CLASS = MemberEnd.CLASS.getBytes(UTF_8);
 
   private final Reads reads;
   private final Schema schema;
@@ -54,6 +59,7 @@ final class EntryEditor {
   private final Map<MemberKind, MemberEditor> members = new EnumMap<>(MemberKind.class);
   private final Map<Attr, Set<Long>> unbound = new HashMap<>(0);
   private final List<PosixNumber> wanted = new ArrayList<>(0);
+  private @Nullable EndEditor ends;
   private @Nullable Rdn checkedRdn;
   private @Nullable Schema redefined;
 
@@ -91,6 +97,8 @@ final class EntryEditor {
     MemberKind kind = MemberKind.of(mod.attr().name());
     if (kind != null) {
       members(kind).modify(mod, permissive);
+    } else if (mod.attr().equals(EndEditor.ATTR)) {
+      ends().modify(mod, permissive);
     } else if (MemberKind.of(mod.attr().type().name()) != null
         && mod.kind() != Mod.Kind.DELETE
         && !mod.values().isEmpty()) {
@@ -218,6 +226,9 @@ final class EntryEditor {
       version = Math.max(version, overwritten);
     }
     reads.seenMoves().addTo(edits);
+    if (ends != null) {
+      version = Math.max(version, ends.finish(edits));
+    }
     return new Plan(entry, edits, wanted, version, memberVersions);
   }
 
@@ -315,8 +326,50 @@ final class EntryEditor {
   }
 
   private MemberEditor members(MemberKind kind) {
-    return members.computeIfAbsent(
-        kind, _ -> new MemberEditor(reads.members(entry, kind), pendingMembers));
+    return members.computeIfAbsent(kind, this::newEditor);
+  }
+
+  private MemberEditor newEditor(MemberKind kind) {
+    return new MemberEditor(reads.members(entry, kind), pendingMembers, ends()::hasEnded);
+  }
+
+  EndEditor ends() {
+    if (ends == null) {
+      ends = new EndEditor(reads, entry);
+    }
+    return ends;
+  }
+
+  private void settleEnds() throws Refusal {
+    // Ends are found by the class. It stays for good, since another server may be adding one.
+    boolean keepsClass =
+        entry != null
+            && touched.containsKey(OBJECT_CLASS)
+            && entry.hasClass(MemberEnd.CLASS)
+            && (!reads.copiesValues() || ends().needsClass());
+    if (ends != null) {
+      for (MemberKind kind : MemberKind.OF_ENTRIES) {
+        if (entry != null && (entry.row().hasMembers(kind) || ends.concernsAny())) {
+          var _ = members(kind);
+        }
+      }
+      ends.settle(
+          MemberKind.OF_ENTRIES.stream()
+              .flatMap(kind -> Stream.ofNullable(members.get(kind)))
+              .toList());
+      List<Mod> mods = ends.storedMods();
+      if (!mods.isEmpty()) {
+        AttributeEditor editor = new AttributeEditor(EndEditor.ATTR, ends.storedValues(), schema);
+        touched.put(EndEditor.ATTR, editor);
+        for (Mod mod : mods) {
+          editor.modify(mod, true);
+        }
+      }
+      keepsClass |= ends.needsClass();
+    }
+    if (keepsClass && ValueList.indexOf(OBJECT_CLASS, after(OBJECT_CLASS), TIMED_CLASS) < 0) {
+      modify(new Mod(Mod.Kind.ADD, OBJECT_CLASS, List.of(TIMED_CLASS)), true);
+    }
   }
 
   private boolean gainsClass(PosixNumber number) {
@@ -353,6 +406,7 @@ final class EntryEditor {
   /** Must come between the last {@link #modify} and {@link #finish}. */
   EntryEditor check(Rdn rdn) throws LDAPException {
     checkedRdn = rdn;
+    settleEnds();
     if (keepsShape(rdn)) {
       return this;
     }
@@ -399,6 +453,7 @@ final class EntryEditor {
   /** In place of the check, for an entry that the directory has held: a group may be empty. */
   void keepFaults(Rdn rdn) throws LDAPException {
     checkedRdn = rdn;
+    settleEnds();
     findMissingNumbers();
   }
 
@@ -415,7 +470,7 @@ final class EntryEditor {
   }
 
   private boolean hadMembers(MemberKind kind) {
-    return new MemberEditor(reads.members(entry, kind), pendingMembers).anyLeft();
+    return newEditor(kind).anyLeft();
   }
 
   /**

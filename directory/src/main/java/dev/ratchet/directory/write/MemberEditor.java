@@ -1,6 +1,7 @@
 package dev.ratchet.directory.write;
 
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.ValueList;
@@ -13,6 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +35,15 @@ final class MemberEditor {
    */
   private final Map<ReadKey, MemberValue> named = new LinkedHashMap<>();
 
-  MemberEditor(StoredMembers stored, Map<ReadKey, PendingEntry.Member> pending) {
+  /** By ID, whether an entry's time in the group is up. The group may store it all the same. */
+  private final LongPredicate ended;
+
+  /** The IDs of such entries that the request adds anew. */
+  private final Set<Long> renewed = new HashSet<>(0);
+
+  MemberEditor(
+      StoredMembers stored, Map<ReadKey, PendingEntry.Member> pending, LongPredicate ended) {
+    this.ended = ended;
     this.stored = stored;
     this.pending = pending;
   }
@@ -56,12 +68,56 @@ final class MemberEditor {
         EntrySize.checkMemberText(attr(), text.value());
       }
       edits.add(value.edit());
-      if (!changed.containsKey(value.key())) {
+      if (!showsChange(value)) {
         idle.add(value.edit());
       }
-      PendingEntry.Member recent = pending.get(value.key());
-      versions.add(Math.max(stored.version(value), recent == null ? 0 : recent.stamp().version()));
+      versions.add(version(value));
     }
+  }
+
+  private boolean showsChange(MemberValue value) {
+    return changed.containsKey(value.key())
+        || (value.present() && renewed.contains(value.key().id()));
+  }
+
+  private long version(MemberValue value) {
+    PendingEntry.Member recent = pending.get(value.key());
+    return Math.max(stored.version(value), recent == null ? 0 : recent.stamp().version());
+  }
+
+  /** The IDs of the entries whose values the request stamps. */
+  LongStream editedEntries() {
+    return Stream.concat(changed.values().stream(), named.values().stream())
+        .flatMap(value ->
+            Stream.ofNullable(
+                value.edit() instanceof Edit.MemberName text ? stored.reference(text) : value))
+        .mapToLong(reference -> reference.key().id());
+  }
+
+  /** Those of them that it adds after a removal. */
+  LongStream returningEntries() {
+    return changed.values().stream()
+        .filter(
+            value -> value.present() && value.edit() instanceof Edit.Member && version(value) > 0)
+        .mapToLong(reference -> reference.key().id());
+  }
+
+  /** What the request does to an entry, in whichever forms it is stored. */
+  MemberChange changeOf(Entry member) throws Refusal {
+    List<MemberValue> forms = stored.forms(member.dnBytes()).all();
+    return new MemberChange(
+        forms.stream().anyMatch(this::had),
+        forms.stream().anyMatch(this::has),
+        renewed.contains(member.id()),
+        forms.stream().anyMatch(form -> named.containsKey(form.key())),
+        forms.stream().mapToLong(this::version).max().orElse(0));
+  }
+
+  /** Stamps the entry's values again, as they are. */
+  void stampAgain(Entry member) throws Refusal {
+    stored.forms(member.dnBytes()).all().stream()
+        .filter(this::has)
+        .forEach(form -> named.put(form.key(), form));
   }
 
   /** Another server may hold a removed text as a reference, so that is removed too. */
@@ -109,6 +165,7 @@ final class MemberEditor {
   private void add(List<byte[]> values, Set<Long> unbound, boolean permissive) throws Refusal {
     for (int i = 0; i < values.size(); i++) {
       StoredMembers.Forms forms = stored.forms(values.get(i));
+      dropIfEnded(forms);
       MemberValue form = Objects.requireNonNullElse(forms.reference(), forms.name());
       if (hasAny(forms) && !permissive) {
         throw ValueList.exists(attr(), i);
@@ -131,7 +188,7 @@ final class MemberEditor {
     }
     for (byte[] value : values) {
       StoredMembers.Forms forms = stored.forms(value);
-      if (!permissive && !hasAny(forms)) {
+      if (!permissive && (!hasAny(forms) || hasEnded(forms))) {
         throw ValueList.noSuchValue(attr());
       }
       set(forms.name(), false);
@@ -158,6 +215,7 @@ final class MemberEditor {
         changed.remove(form.key());
         kept.add(form.key());
       }
+      dropIfEnded(forms);
       if (!hasAny(forms)) {
         set(Objects.requireNonNullElse(forms.reference(), forms.name()), true);
       }
@@ -175,6 +233,21 @@ final class MemberEditor {
         changed.remove(value.key());
         named.remove(value.key());
       }
+    }
+  }
+
+  private boolean hasEnded(StoredMembers.Forms forms) {
+    return forms.reference() instanceof MemberValue reference
+        && !renewed.contains(reference.key().id())
+        && ended.test(reference.key().id());
+  }
+
+  /** Comes before an add, which then begins a new membership. */
+  private void dropIfEnded(StoredMembers.Forms forms) {
+    if (forms.reference() instanceof MemberValue reference && hasEnded(forms)) {
+      renewed.add(reference.key().id());
+      forms.all().forEach(form -> set(form, false));
+      named.put(reference.key(), reference);
     }
   }
 

@@ -31,7 +31,10 @@ record ModifyOperation(
             .modify(
                 guard.amend(Objects.requireNonNull(current), modify.mods()),
                 options.permissiveModify());
-    if (takesBackMembers()) {
+    if (guard instanceof EndChore chore) {
+      chore.edit(editor.ends());
+    }
+    if (takesBackMembers() || guard instanceof EndChore) {
       editor.keepFaults(rdn);
     } else {
       editor.check(rdn);
@@ -52,6 +55,9 @@ record ModifyOperation(
 
   @Override
   public List<Provenance.Overwritten> overwritten(Plan plan) {
+    if (guard instanceof EndChore chore && !chore.isNews()) {
+      return List.of();
+    }
     List<Provenance.Prior> priors =
         new OldValues(reads).of(Objects.requireNonNull(plan.before()), plan.edits());
     // An edit for each new number follows the planned ones.

@@ -44,7 +44,8 @@ final class OldValues {
       boolean changes =
           switch (edit) {
             case Edit.Value value ->
-                value.present() != holds.test(value.attribute(), value.value());
+                value.present() != holds.test(value.attribute(), value.value())
+                    || (!value.present() && value.attribute().equals(EndEditor.ATTR.name()));
             case Edit.NamingValue value -> !holds.test(value.attribute(), value.value());
             case Edit.Replace _, Edit.Member _, Edit.MemberName _ -> true;
             default -> false;

@@ -8,9 +8,11 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.Members;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.state.MemberEnd;
 import dev.ratchet.interop.foreign.ImportedReadRules.ReadRule;
 import dev.ratchet.interop.foreign.Layout;
 import dev.ratchet.interop.ldif.ExportMarks;
@@ -355,12 +357,18 @@ public final class Exporter {
       if (own != null
           && own.isSubclassOf(Objects.requireNonNull(schema.objectClass(name)))
           && forms.stream().noneMatch(each -> each.attr().equals(attr))
-          && entry.members(kind, entry.namedMembers(kind).size() + 1).stream()
-              .noneMatch(Edit.Member.class::isInstance)) {
+          && !hasLinkedMember(entry, kind)) {
         add(attr, List.of(new byte[0]), forms);
       }
     });
     return forms;
+  }
+
+  private boolean hasLinkedMember(Entry group, MemberKind kind) {
+    return group.hasClass(MemberEnd.CLASS)
+        ? Members.linked(directory.published(), group, kind).size() > 0
+        : group.members(kind, group.namedMembers(kind).size() + 1).stream()
+            .anyMatch(Edit.Member.class::isInstance);
   }
 
   private static void add(Attr attr, List<byte[]> values, List<Attribute> attributes) {

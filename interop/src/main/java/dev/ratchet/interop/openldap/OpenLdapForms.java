@@ -7,6 +7,7 @@ import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.StringPrep;
@@ -195,14 +196,17 @@ public final class OpenLdapForms {
   }
 
   /**
-   * Under the base, Ratchet's own are the classes of cn=LostAndFound and of a rule that lost its
-   * parent. A subentry is an ordinary entry here, which OpenLDAP would hide even from its consumer.
+   * Under the base, Ratchet's own auxiliary classes go with their attributes. Its others are those
+   * of cn=LostAndFound and of a rule that lost its parent. A subentry is an ordinary entry here,
+   * which OpenLDAP would hide even from its consumer.
    */
   private static Stream<byte[]> classes(byte[] value) {
     String name = new String(value, UTF_8).toLowerCase(Locale.ROOT);
-    boolean own = name.startsWith(OWN_PREFIX) && Schema.standard().objectClass(name) != null;
-    if (!own && !name.equals("subentry")) {
+    ObjectClass own = name.startsWith(OWN_PREFIX) ? Schema.standard().objectClass(name) : null;
+    if (own == null && !name.equals("subentry")) {
       return Stream.of(value);
+    } else if (own != null && own.kind() != ObjectClass.Kind.STRUCTURAL) {
+      return Stream.empty();
     }
     return Stream.of("organizationalRole", "extensibleObject").map(each -> each.getBytes(UTF_8));
   }

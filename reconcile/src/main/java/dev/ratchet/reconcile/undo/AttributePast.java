@@ -125,6 +125,16 @@ final class AttributePast {
     return those(authors, present);
   }
 
+  /** All that the events show it would have, whoever has had the last word on them. */
+  List<byte[]> wanted() {
+    return those(wanted.keySet(), true);
+  }
+
+  /** For values that have gone by themselves, unless the author had removed them before. */
+  void lapse(List<byte[]> values) {
+    keys(values).stream().filter(value -> !authors.contains(value)).forEach(wanted::remove);
+  }
+
   /** All that it has had and would not have, whoever has had the last word on them. */
   List<byte[]> unwanted() {
     return those(wanted.keySet(), false);

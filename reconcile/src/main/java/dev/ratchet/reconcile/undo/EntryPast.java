@@ -47,9 +47,10 @@ final class EntryPast {
     UndoSpan span = UndoSpan.of(undone);
     for (Event event : events.stream().sorted(Comparator.comparing(Event::stamp)).toList()) {
       if (event.author().isServer()) {
-        continue;
-      }
-      if (span.includes(UndoSpan.of(event.author().command()))) {
+        valuesOf(event).stream()
+            .filter(change -> change.attribute().equals(Types.MEMBER_END.name()))
+            .forEach(change -> attribute(change).lapse(change.before()));
+      } else if (span.includes(UndoSpan.of(event.author().command()))) {
         byAuthor(event);
         valuesOf(event).forEach(change -> attribute(change).byUndo(change, event));
       } else if (isUndone(event, undone)) {

@@ -7,15 +7,14 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Name;
-import dev.ratchet.directory.dynamic.MemberEnd;
 import dev.ratchet.directory.entry.ControlFlags;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.NamedValues;
-import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.MemberEnd;
 import dev.ratchet.directory.state.MemberLink;
 import dev.ratchet.directory.write.PosixNumber;
 import dev.ratchet.history.Event;
@@ -38,13 +37,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -89,12 +88,7 @@ final class ValueUndo {
   private final UniqueHolders unique;
 
   private final EventText text;
-
-  /**
-   * The members whose ends return, and have passed. A server could remove such an end before the
-   * member's own write, which would then last for good.
-   */
-  private final Set<Long> ended = new HashSet<>();
+  private final EndUndo ends;
 
   ValueUndo(
       Subject subject,
@@ -111,15 +105,7 @@ final class ValueUndo {
 
     entry = subject.entry();
     text = new EventText(directory);
-    if (subject.past().attributes().get(Types.MEMBER_END.name()) instanceof AttributePast ends) {
-      for (byte[] value : ends.toMake(true)) {
-        if (MemberEnd.parse(value, directory) instanceof MemberEnd end
-            && end.millis() <= nowMillis
-            && directory.get(end.member()) instanceof Entry member) {
-          ended.add(member.id());
-        }
-      }
-    }
+    ends = new EndUndo(subject, directory, nowMillis);
     subject.past().attributes().forEach((name, past) -> plan(directory.schema().attr(name), past));
     keepIdleStart();
     dropWhatTheSchemaRefuses();
@@ -246,7 +232,8 @@ final class ValueUndo {
         shown(
             attr,
             past.toMake(true).stream()
-                .filter(value -> !held.contains(ByteBuffer.wrap(value)))
+                .filter(value ->
+                    !held.contains(ByteBuffer.wrap(value)) && !ends.isOfOutsider(attr, value))
                 .map(value -> withoutStaleFlag(attr, value)),
             true);
     if (added.stream().anyMatch(value -> unique.isTaken(entry, attr, value, moves))) {
@@ -284,26 +271,12 @@ final class ValueUndo {
         && MemberEnd.CLASS.equalsIgnoreCase(new String(value, UTF_8));
   }
 
-  /**
-   * No write removes a deleted member, so without its end an undelete would make it one for good.
-   */
   private boolean keepsEnd(Attr attr, byte[] value) {
-    if (!attr.type().equals(Types.MEMBER_END)
-        || !(MemberEnd.parse(value, directory) instanceof MemberEnd end)) {
-      return false;
+    if (ends.deletedMember(attr, value, moves) instanceof UUID member) {
+      left.add("kept the end of the deleted member " + member);
+      return true;
     }
-    long id =
-        directory.get(end.member()) instanceof Entry live
-            ? live.id()
-            : new RecycleBin(directory).withUuid(end.member().toString())
-                    instanceof RecycleBin.Item kept
-                ? kept.id()
-                : EntryId.NONE;
-    if (id != EntryId.NONE && moves.isLive(id)) {
-      return false;
-    }
-    left.add("kept the end of the deleted member " + end.member());
-    return true;
+    return ends.isOfOutsider(attr, value);
   }
 
   /**
@@ -356,8 +329,11 @@ final class ValueUndo {
   private void planMembers(Attr attr, MemberKind kind, AttributePast past, boolean present) {
     NavigableMap<Long, List<byte[]>> byVersion = new TreeMap<>();
     for (byte[] value : past.toMake(present)) {
-      if (!(present && ended.contains(text.entryIn(attr.type(), value)))
-          && versionIfDue(attr, kind, value, present) instanceof Long version) {
+      if (present && ends.hasPassed(text.entryIn(attr.type(), value))) {
+        left.add(
+            "left out %s, whose time is up"
+                .formatted(new String(text.shown(attr.type(), value), UTF_8)));
+      } else if (versionIfDue(attr, kind, value, present) instanceof Long version) {
         byVersion.computeIfAbsent(version, _ -> new ArrayList<>(1)).add(value);
       }
     }
@@ -370,7 +346,11 @@ final class ValueUndo {
         shown(attr, values.stream(), present).stream()
             .gather(Gatherers.windowFixed(MEMBERS_A_WRITE))
             .map(some -> new Mod(present ? Mod.Kind.ADD : Mod.Kind.DELETE, attr, some))
-            .forEach(mod -> memberParts.add(new Part(List.of(mod), version))));
+            .map(ends::withEnds)
+            .forEach(some ->
+                memberParts.add(
+                    new Part(
+                        some, Math.max(version, entry.version(some.getLast().attr().name()))))));
   }
 
   /** Null unless a member value is the other way, and nobody has stamped it since the author. */
@@ -474,7 +454,11 @@ final class ValueUndo {
     }
   }
 
+  /** In the form in which the history has them. */
   private List<byte[]> stored(Attr attr) {
+    if (attr.type().equals(Types.MEMBER_END)) {
+      return entry.values(attr);
+    }
     return entry.state().attribute(attr.name()) instanceof AttributeState state
         ? state.values()
         : List.of();

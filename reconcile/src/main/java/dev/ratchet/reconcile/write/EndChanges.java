@@ -1,18 +1,20 @@
 package dev.ratchet.reconcile.write;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.dynamic.MemberEnd;
+import dev.ratchet.directory.entry.EndedMembers;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.state.MemberEnd;
+import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.reconcile.api.EntryValue;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,8 @@ public final class EndChanges {
 
   private final Directory directory;
   private final Map<UUID, List<Mod>> left = new LinkedHashMap<>();
-  private Set<UUID> ended = Set.of();
+  private final Map<UUID, List<Mod>> copiedEnds = new HashMap<>();
+  private @Nullable Entry group;
 
   public EndChanges(Directory directory) {
     this.directory = directory;
@@ -35,11 +38,10 @@ public final class EndChanges {
   public void plan(List<byte[]> copied, @Nullable Entry live) {
     Map<MemberEnd, byte[]> wanted = parsed(copied);
     Map<MemberEnd, byte[]> held = parsed(live == null ? List.of() : live.values(ENDS));
-    note(Mod.Kind.DELETE, held, wanted);
-    note(Mod.Kind.ADD, wanted, held);
-    if (live != null) {
-      ended = directory.published().endedMembers.get().getOrDefault(live.id(), Set.of());
-    }
+    note(Mod.Kind.DELETE, held, wanted, left);
+    note(Mod.Kind.ADD, wanted, held, left);
+    note(Mod.Kind.ADD, wanted, Map.of(), copiedEnds);
+    group = live;
   }
 
   /** Those that go with these changes of members. The last write also gets all others. */
@@ -47,11 +49,12 @@ public final class EndChanges {
     List<Mod> due = new ArrayList<>();
     for (Mod mod : members) {
       for (byte[] value : mod.values()) {
-        if (!left.isEmpty()
+        if (!(left.isEmpty() && copiedEnds.isEmpty())
             && Dn.parseOrNull(EntryValue.partsOf(mod.attr(), value).name()) instanceof Dn dn
-            && directory.get(dn) instanceof Entry member
-            && left.remove(member.uuid()) instanceof List<Mod> its) {
-          due.addAll(its);
+            && directory.get(dn) instanceof Entry member) {
+          // A removal takes a member's ends, and an add begins with none.
+          left.remove(member.uuid());
+          due.addAll(copiedEnds.getOrDefault(member.uuid(), List.of()));
         }
       }
     }
@@ -78,13 +81,19 @@ public final class EndChanges {
 
   /** A member that is deleted or past its end is still stored, so its end must stay. */
   private boolean isShown(UUID member) {
-    return directory.get(member) != null && !ended.contains(member);
+    return group != null
+        && directory.get(member) instanceof Entry live
+        && Ids.contains(live.groups(), group.id());
   }
 
-  private void note(Mod.Kind kind, Map<MemberEnd, byte[]> ends, Map<MemberEnd, byte[]> except) {
+  private static void note(
+      Mod.Kind kind,
+      Map<MemberEnd, byte[]> ends,
+      Map<MemberEnd, byte[]> except,
+      Map<UUID, List<Mod>> into) {
     ends.forEach((end, value) -> {
       if (!except.containsKey(end)) {
-        left.computeIfAbsent(end.member(), _ -> new ArrayList<>(1))
+        into.computeIfAbsent(end.member(), _ -> new ArrayList<>(1))
             .add(new Mod(kind, ENDS, List.of(value)));
       }
     });
@@ -93,7 +102,7 @@ public final class EndChanges {
   private Map<MemberEnd, byte[]> parsed(List<byte[]> values) {
     Map<MemberEnd, byte[]> ends = new LinkedHashMap<>();
     for (byte[] value : values) {
-      if (MemberEnd.parse(value, directory) instanceof MemberEnd end) {
+      if (EndedMembers.parse(value, directory.published()) instanceof MemberEnd end) {
         ends.put(end, value);
       }
     }

@@ -156,7 +156,11 @@ class AuthorUndoTest extends TwoStores {
     as(admin, nurseForAnHour(BOB));
     as(job, modify(NURSES, "delete: member|member: " + BOB));
     passOnBoth(7_200_000);
-    assertThat(undo()).containsExactly("UNDONE " + NURSES + ": set ratchetMemberEnd");
+    assertThat(undo())
+        .singleElement()
+        .asString()
+        .contains("left out " + BOB + ", whose time is up");
+    assertThat(east.values(NURSES, "ratchetMemberEnd")).isEmpty();
     assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
   }
 
@@ -354,6 +358,28 @@ class AuthorUndoTest extends TwoStores {
     as(job, modify(BOB, "replace: userAccountControl|userAccountControl: 66048"));
     assertThat(undo()).hasSize(1);
     assertThat(east.values(BOB, "userAccountControl")).containsExactly("512");
+    assertThat(undo()).isEmpty();
+  }
+
+  @Test
+  void aRemovedMemberReturnsWithItsEnd() {
+    as(admin, nurseForAnHour(BOB));
+    List<String> ends = east.values(NURSES, "ratchetMemberEnd");
+    as(job, modify(NURSES, "delete: member|member: " + BOB));
+    assertThat(undo()).hasSize(1);
+    assertThat(east.values(NURSES, "ratchetMemberEnd")).isEqualTo(ends);
+    assertThat(undo()).isEmpty();
+    passOnBoth(7_200_000);
+    assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
+  }
+
+  @Test
+  void aRenewalIsTakenBack() {
+    as(admin, nurseForAnHour(BOB));
+    passOnBoth(7_200_000);
+    as(job, nurseForAnHour(BOB));
+    assertThat(undo()).hasSize(1);
+    assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
     assertThat(undo()).isEmpty();
   }
 

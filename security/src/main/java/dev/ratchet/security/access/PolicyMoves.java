@@ -2,13 +2,14 @@ package dev.ratchet.security.access;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.dynamic.MemberEnd;
+import dev.ratchet.directory.entry.EndedMembers;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.RdnRules;
 import dev.ratchet.directory.request.ValueList;
+import dev.ratchet.directory.state.MemberEnd;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
@@ -104,7 +105,7 @@ record PolicyMoves(ParsedWrite update, @Nullable Entry target, List<Mod> edits, 
           ? directory().get(dn)
           : null;
     }
-    return MemberEnd.parse(value, directory()) instanceof MemberEnd end
+    return EndedMembers.parse(value, directory().published()) instanceof MemberEnd end
         ? directory().get(end.member())
         : null;
   }

@@ -331,7 +331,7 @@ public final class WriteAccess implements WriteGuard {
     List<Mod> mods = StateViews.expand(current, given, clock.millis());
     EffectCheck.check(update.dn(), current, mods, configuration);
     configuration.revocations().requireRoom(current, mods);
-    return MemberEndEdits.complete(current, mods, directory, reading, clock.millis());
+    return MemberEndEdits.sparingHidden(current, mods, directory, reading);
   }
 
   /** A sign-in may have replaced the hash that the old password was checked against. */

@@ -2,6 +2,7 @@ package dev.ratchet.security.policy;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.entry.EndedMembers;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.search.Access;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -39,7 +39,7 @@ public final class Configuration {
   private record Snapshot(
       long configVersion,
       long groupVersion,
-      Map<Long, Set<UUID>> endedMembers,
+      long endsVersion,
       long usn,
       Schema schema,
       ConfigurationEntries entries,
@@ -284,11 +284,11 @@ public final class Configuration {
     long configVersion = directory.configVersion();
     long groupVersion = directory.groupVersion();
     Schema schema = directory.schema();
-    Map<Long, Set<UUID>> endedMembers = directory.published().endedMembers.get();
+    long endsVersion = EndedMembers.of(directory.published()).version();
     Snapshot known = snapshot;
     ConfigurationEntries entries = null;
     if (known != null && known.configVersion == configVersion && known.schema == schema) {
-      if (known.groupVersion == groupVersion && known.endedMembers.equals(endedMembers)) {
+      if (known.groupVersion == groupVersion && known.endsVersion == endsVersion) {
         return known;
       } else if (known.entries.outlastNamesSince(known.usn, directory)) {
         entries = known.entries;
@@ -303,7 +303,7 @@ public final class Configuration {
         new Snapshot(
             configVersion,
             groupVersion,
-            endedMembers,
+            endsVersion,
             usn,
             schema,
             entries != null ? entries : new ConfigurationEntries(directory),

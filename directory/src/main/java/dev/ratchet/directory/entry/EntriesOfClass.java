@@ -1,8 +1,7 @@
-package dev.ratchet.directory.dynamic;
+package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.Catalog;
+import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Filter;
@@ -13,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps what is read from each entry of a rare class, and finds them through the objectClass index.
  * Safe for any thread.
  */
-final class EntriesOfClass<T> {
+public final class EntriesOfClass<T> {
   /**
    * No older than the applied {@code usn}.
    *
@@ -29,31 +28,27 @@ final class EntriesOfClass<T> {
    * @param listed all that the index lists there, which may be deleted or of another class by now
    * @param byId the same map for as long as none of them has changed
    */
-  record Known<T>(
-      long usn,
-      Catalog catalog,
-      Filter ofClass,
-      List<byte[]> terms,
-      long[] listed,
-      Map<Long, T> byId) {}
+  public record Known<T>(
+      long usn, Catalog catalog, List<byte[]> terms, long[] listed, Map<Long, T> byId) {}
 
-  private final Directory directory;
+  private final PublishedState published;
   private final String objectClass;
-  private final Function<Entry, Optional<T>> reader;
+  private final LongFunction<Optional<T>> reader;
   private volatile @Nullable Known<T> known;
 
-  EntriesOfClass(Directory directory, String objectClass, Function<Entry, Optional<T>> reader) {
-    this.directory = directory;
+  public EntriesOfClass(
+      PublishedState published, String objectClass, LongFunction<Optional<T>> reader) {
+    this.published = published;
     this.objectClass = objectClass;
     this.reader = reader;
   }
 
   @SuppressWarnings(
       "ReferenceEquality") // A change of the schema or the indexes makes a new catalog.
-  Known<T> current() {
+  public Known<T> current() {
     Known<T> last = known;
-    Catalog catalog = directory.published().catalog();
-    if (last != null && last.catalog == catalog && last.usn == directory.seenUsn()) {
+    Catalog catalog = published.catalog();
+    if (last != null && last.catalog == catalog && last.usn == published.seenUsn()) {
       return last;
     }
     Known<T> next = refreshed(last != null && last.catalog == catalog ? last : none(catalog));
@@ -68,32 +63,26 @@ final class EntriesOfClass<T> {
     int index = Objects.requireNonNull(catalog.ready(Types.OBJECT_CLASS, false)).number();
     List<byte[]> terms =
         ofClass.leaves().map(leaf -> Keys.term(index, ((Filter.Equal) leaf).normalized())).toList();
-    return new Known<>(0, catalog, ofClass, terms, new long[0], Map.of());
+    return new Known<>(0, catalog, terms, new long[0], Map.of());
   }
 
   private Known<T> refreshed(Known<T> last) {
-    long usn = directory.appliedUsn();
+    long usn = published.appliedUsn();
     Ids ids = new Ids();
-    last.terms.forEach(term -> ids.addAll(directory.published().store().term(term)));
+    last.terms.forEach(term -> ids.addAll(published.store().term(term)));
     long[] listed = ids.sorted();
     LongPredicate same =
-        id -> Ids.contains(last.listed, id) && !directory.mayHaveChanged(id, last.usn);
+        id -> Ids.contains(last.listed, id) && !published.history().mayHaveChanged(id, last.usn);
     Map<Long, T> byId = last.byId;
     if (listed.length != last.listed.length || !Arrays.stream(listed).allMatch(same)) {
       byId = new LinkedHashMap<>();
       for (long id : listed) {
-        T read =
-            same.test(id)
-                ? last.byId.get(id)
-                : Optional.ofNullable(directory.getEvenIfHidden(id))
-                    .filter(last.ofClass::matches)
-                    .flatMap(reader)
-                    .orElse(null);
+        T read = same.test(id) ? last.byId.get(id) : reader.apply(id).orElse(null);
         if (read != null) {
           byId.put(id, read);
         }
       }
     }
-    return new Known<>(usn, last.catalog, last.ofClass, last.terms, listed, byId);
+    return new Known<>(usn, last.catalog, last.terms, listed, byId);
   }
 }

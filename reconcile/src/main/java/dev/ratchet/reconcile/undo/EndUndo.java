@@ -1,0 +1,93 @@
+package dev.ratchet.reconcile.undo;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.entry.EndedMembers;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.recycle.RecycleBin;
+import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.state.MemberEnd;
+import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.reconcile.plan.MovePlanner;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Types;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The ends that a group's members would have without the author. */
+final class EndUndo {
+  private static final Attr ENDS = Types.MEMBER_END.attr();
+
+  private final Entry group;
+  private final Directory directory;
+  private final Map<Long, List<MemberEnd>> wanted = new HashMap<>();
+  private final long nowMillis;
+
+  EndUndo(Subject subject, Directory directory, long nowMillis) {
+    group = subject.entry();
+    this.directory = directory;
+    this.nowMillis = nowMillis;
+    if (subject.past().attributes().get(ENDS.name()) instanceof AttributePast past) {
+      for (byte[] value : past.wanted()) {
+        if (parse(value) instanceof MemberEnd end
+            && directory.get(end.member()) instanceof Entry member) {
+          wanted.computeIfAbsent(member.id(), _ -> new ArrayList<>(1)).add(end);
+        }
+      }
+    }
+  }
+
+  private @Nullable MemberEnd parse(byte[] value) {
+    return EndedMembers.parse(value, directory.published());
+  }
+
+  /** Such a member would have left by now in any case. */
+  boolean hasPassed(long member) {
+    return wanted.getOrDefault(member, List.of()).stream()
+        .anyMatch(end -> end.millis() <= nowMillis);
+  }
+
+  /** The ends of returning members go in their own write, since without them they last for good. */
+  List<Mod> withEnds(Mod members) {
+    List<byte[]> ends = new ArrayList<>(0);
+    for (byte[] name : wanted.isEmpty() ? List.<byte[]>of() : members.values()) {
+      if (members.kind() == Mod.Kind.ADD
+          && Dn.parseOrNull(name) instanceof Dn dn
+          && directory.get(dn) instanceof Entry member) {
+        wanted.getOrDefault(member.id(), List.of()).forEach(end -> ends.add(end.value()));
+      }
+    }
+    return ends.isEmpty() ? List.of(members) : List.of(members, new Mod(Mod.Kind.ADD, ENDS, ends));
+  }
+
+  /** Whether the value is the end of a live entry that is no member now. */
+  boolean isOfOutsider(Attr attr, byte[] value) {
+    return attr.equals(ENDS)
+        && parse(value) instanceof MemberEnd end
+        && directory.get(end.member()) instanceof Entry member
+        && !Ids.contains(member.groups(), group.id());
+  }
+
+  /**
+   * The member whose end the value is, if that stays deleted. No write removes such a member, so
+   * without its end an undelete would make it one for good.
+   */
+  @Nullable UUID deletedMember(Attr attr, byte[] value, MovePlanner moves) {
+    if (!attr.equals(ENDS) || !(parse(value) instanceof MemberEnd end)) {
+      return null;
+    }
+    long id =
+        directory.get(end.member()) instanceof Entry live
+            ? live.id()
+            : new RecycleBin(directory).withUuid(end.member().toString())
+                    instanceof RecycleBin.Item kept
+                ? kept.id()
+                : EntryId.NONE;
+    return id != EntryId.NONE && moves.isLive(id) ? null : end.member();
+  }
+}
