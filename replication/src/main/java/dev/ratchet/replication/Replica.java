@@ -422,7 +422,10 @@ public final class Replica {
     broadcasts.send();
     outbox.send();
     if (self.ending() == null) {
-      applier.dispatch(log.durableUsn(), gate.expectedUsn(), streams.tail());
+      // The store dates what it applies. A gate that has its answers has heard its site's clocks.
+      if (self.clock().isKnown() || gate.hasAnswers() || applier.watchesTail()) {
+        applier.dispatch(log.durableUsn(), gate.expectedUsn(), streams.tail());
+      }
       sequencer.answer();
       owner.answer();
     }
@@ -548,9 +551,14 @@ public final class Replica {
     return ledger.format();
   }
 
-  /** The time that dates changes. Safe on any thread. */
+  /** The cluster's time, or without it the latest that it may be. Safe on any thread. */
   public long timeMillis() {
-    return self.clock().millis();
+    return self.clock().latestMillis();
+  }
+
+  /** A server that an operator has opened may have no clock to ask but its own. On any thread. */
+  public boolean knowsTime() {
+    return self.clock().isKnown() || (isOpenedForReads() && !self.clock().hostSeemsSlow());
   }
 
   /** The generation token that this run started under. Safe on any thread. */

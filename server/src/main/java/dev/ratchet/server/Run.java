@@ -8,6 +8,7 @@ import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.peer.Topic;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
+import dev.ratchet.platform.Slew;
 import dev.ratchet.platform.StartStep;
 import dev.ratchet.platform.ThreadPriorities;
 import dev.ratchet.replication.Replica;
@@ -72,6 +73,7 @@ final class Run implements Host {
   private final @Nullable DamagedData damaged;
   private final EventQueue events = new EventQueue();
   private final AtomicReference<@Nullable Ending> ending = new AtomicReference<>();
+  private final Slew slew = new Slew();
   private final Seeding seeding;
   private final Drain drain;
   private final RunSecrets secrets;
@@ -372,6 +374,11 @@ final class Run implements Host {
   @Override
   public long timeMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public long slewedMillis() {
+    return slew.gainedMillis();
   }
 
   @Override

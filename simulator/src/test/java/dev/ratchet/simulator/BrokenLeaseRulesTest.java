@@ -25,15 +25,22 @@ class BrokenLeaseRulesTest extends BrokenRules {
                 "byHolders.computeIfAbsent(member.holders, shownByAll)",
                 "member.head(origin)")),
         rule(
-            "one mate's word is enough only while it has leases itself",
+            "a grant of no length covers only earlier requests",
             SiteShowsSavedWrites.NAME,
             "LeaseHistoriesTest.serversThatAreLeftOutDoNotGoByEachOthersWord",
-            new Patch("SiteLeases", "reads.areValid()", "true")),
+            new Patch("Lease", "grantedTurn > requestTurn", "wasGranted()"),
+            new Patch(
+                "ReadLeases",
+                "stale && started && isCovered(first)",
+                "started && isCovered(first)")),
         rule(
-            "one mate's word is enough only for earlier requests",
+            "a hold allows for a slow uptime and a fast one",
             SiteShowsSavedWrites.NAME,
-            "LeaseHistoriesTest.serversThatAreLeftOutDoNotGoByEachOthersWord",
-            new Patch("Lease", "isMet() && grantedTurn > requestTurn", "isMet()")),
+            "ClockRateHistoriesTest.aLeaseOnTheSlowestClockEndsBeforeItsHoldOnTheFastest",
+            new Patch(
+                "Lease",
+                "askedAt + Math.min(grant.millis(), mostMillis)",
+                "askedAt + grant.millis() * 6 / 5")),
         rule(
             "a hold outlasts its lease",
             SiteShowsSavedWrites.NAME,

@@ -203,7 +203,7 @@ class BrokenRulesTest extends BrokenRules {
                 "keepAfter(log.lastUsn())")),
         rule(
             "a stream goes past a mount only for a puller that holds it",
-            ServersReidentify.NAME,
+            ReplicasConverge.NAME,
             "LayerHistoriesTest.aServerThatMountedSuppliesTheOthersWhenItsSourcesHaveGone",
             new Patch("InboundReplication", "!vector.holds(mounted.heads())", "false")),
         rule(

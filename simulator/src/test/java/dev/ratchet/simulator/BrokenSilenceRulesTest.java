@@ -43,7 +43,7 @@ class BrokenSilenceRulesTest extends BrokenRules {
             "a site waits five seconds before it saves alone",
             SavedInTwoSites.NAME,
             "AloneHistoriesTest.aShortPauseOfTheOtherSiteWaivesNothing",
-            new Patch("Isolation", "timing.silence()", "650")),
+            new Patch("Isolation", "silence = timing.silence()", "silence = 650")),
         rule(
             "no one server's timer makes a site alone",
             SitesStayLinked.NAME,

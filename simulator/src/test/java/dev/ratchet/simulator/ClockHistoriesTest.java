@@ -7,6 +7,7 @@ import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.check.DatesAreRight;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.Scheduler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -196,6 +197,26 @@ class ClockHistoriesTest {
     story.seconds(1);
 
     assertThat(story.server("A").replica().timeMillis()).isGreaterThanOrEqualTo(last);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerWithoutTheTimeDatesNoArrivalTooEarly(boolean isInItsJournal) {
+    Story story = Story.of(3);
+    Machine slow = story.server("A");
+    slow.hangStore(Scheduler.SECOND);
+    story.network(isInItsJournal ? "ABC" : "BC");
+    Fact write = story.save("B");
+    story.cluster.living().forEach(Machine::crash);
+    story.network("ABC");
+    story.seconds(60);
+    slow.setClockError(-DAY_MILLIS);
+    slow.start();
+    story.cluster.world.scheduler.after(Scheduler.SECOND, story.server("B")::start);
+
+    story.until(() -> slow.entries().get(write.index()));
+    assertThat(slow.replica().knowsTime()).isFalse();
+    assertThat(slow.replica().timeMillis()).isGreaterThan(timeOf(write) + 60_000);
   }
 
   private static void assertIsRight(Story story, String server) {

@@ -93,7 +93,11 @@ class DamageHistoriesTest {
     story.seconds(0.1);
     story.network("A BC");
     story.restart("A");
+    story.network("AB BC");
+    story.until(() -> story.status("A").knowsTime());
+    story.network("A BC");
     story.seconds(3);
+    assertThat(story.status("B").lastUsn()).isLessThan(100);
     assertThat(story.status("A").appliedUsn()).isGreaterThan(100);
     story.server("A").findDamage(EnumSet.of(JOURNAL, SUMMARY), 0.8);
     story.settle();

@@ -2,6 +2,7 @@ package dev.ratchet.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
@@ -29,6 +30,28 @@ class HungDiskHistoriesTest {
 
     story.server(hung).slowSyncs(0);
     story.settle();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"A,BCD", "B,ACD", "C,ABD", "D,ABC"})
+  void theOthersSaveThoughAStoreHangs(String hung, String others) {
+    Story story = Story.inSites(4, 2);
+    story.seconds(15);
+    story.server(hung).hangStore(30 * Scheduler.SECOND);
+    assertThat(writeAt(story, others)).allMatch(SimRequest::succeeded);
+    story.seconds(30);
+    assertThat(story.members(hung)).contains(hung);
+    story.settle();
+  }
+
+  @Test
+  void storesThatAllHangLeaveNobodyOut() {
+    Story story = Story.inSites(4, 2);
+    story.seconds(15);
+    story.cluster.living().forEach(server -> server.hangStore(6 * Scheduler.SECOND));
+    story.save("A");
+    assertThat(List.of("A", "B", "C", "D"))
+        .allMatch(server -> story.notices(server, Notice.SITE_APART) == 0);
   }
 
   @Test

@@ -4,7 +4,6 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.Notice;
-import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Room;
@@ -12,7 +11,6 @@ import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -41,21 +39,38 @@ class LeaseHistoriesTest {
   }
 
   @Test
-  void aServerThatIsLeftOutAsksOneMateForEachRead() {
-    Story large = Story.of(12);
-    large.server("C").slowSyncs(300 * MILLISECOND);
-    writeAtAAndReadAt(large, "C");
+  void aServerThatIsLeftOutTakesNoWordOfAMateWhosePauseWasHidden() {
+    Story site = Story.of(6);
+    site.seconds(4);
+    site.warm("D");
+    site.server("D").pause();
+    List.of("C", "D").forEach(slow -> site.server(slow).setApplyRate(1));
+    site.save("A");
+    site.seconds(0.001);
+    SimRequest read = site.send("C", null);
+    site.seconds(0.1);
+    site.server("D").resumeHidden(false);
+    site.until(read::answered);
+    assertThat(read.succeeded()).isTrue();
+  }
 
-    AtomicInteger asks = new AtomicInteger();
-    large.cluster.world.wires.tap((from, _, message, _) -> {
-      if (from.equals(large.server("C")) && message instanceof Message.LeaseAsk) {
-        asks.incrementAndGet();
-      }
-    });
-    for (int i = 0; i < 50; i++) {
-      assertThat(large.read("C").succeeded()).isTrue();
-    }
-    assertThat(asks).hasValueBetween(50, 150);
+  @Test
+  void aServerWithNoClientsFindsThatItIsBehind() {
+    story.server("C").setRoom(Room.NEARLY_FULL);
+    story.seconds(10);
+    story.save("A");
+    story.seconds(2);
+    assertThat(story.status("C").inSite().behind()).isTrue();
+    story.settle();
+    assertThat(story.status("C").inSite().behind()).isFalse();
+  }
+
+  @Test
+  void aServerWithNoClientsFindsThatItsStoreIsBehind() {
+    story.server("C").hangStore(5000 * MILLISECOND);
+    story.save("A");
+    story.seconds(1.5);
+    assertThat(story.status("C").inSite().behind()).isTrue();
   }
 
   @Test

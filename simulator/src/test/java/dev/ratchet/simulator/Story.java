@@ -50,7 +50,7 @@ final class Story {
       new Timing(
           250,
           1500,
-          1000,
+          820,
           1005,
           50,
           500,

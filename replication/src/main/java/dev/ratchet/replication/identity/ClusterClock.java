@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's time, which is the median of the voters' clocks. A server that reaches most voters
- * measures it, and the others take it from a peer. All keep it as a distance from their uptime, so
- * it outlasts a cut, and no jump of a host's clock moves it. Within its bounds the host's own clock
- * is used.
+ * measures it, and the others take it from a peer. All keep it as a distance from their {@linkplain
+ * #steadyMillis steady uptime}, so it outlasts a cut, and neither a jump of a host's clock nor its
+ * slewing moves it. Within its bounds the host's own clock is used.
  *
  * <p>The time goes back only when no voter's clock still agrees with it, because clocks that are
  * resumed from snapshots are behind together.
@@ -43,6 +43,13 @@ public final class ClusterClock {
   private final Map<String, Heard> clocks = new HashMap<>();
   private volatile @Nullable ClockReading time;
   private volatile long floorMillis;
+  private volatile long slewedMillis;
+
+  /** The latest of the clocks that have been heard, less the steady uptime. */
+  private volatile long latestHeard;
+
+  /** What the peers hold under this server's serial. */
+  private final Map<String, Heard> equalSerials = new HashMap<>();
 
   /** Zero while the time comes from the site's clocks alone. */
   private long serial;
@@ -57,14 +64,36 @@ public final class ClusterClock {
     floorMillis = timeMillis;
   }
 
+  /** The uptime without what a time service has slewed. Every uptime here is one of these. */
+  public long steadyMillis() {
+    slewedMillis = host.slewedMillis();
+    return host.uptimeMillis() - slewedMillis;
+  }
+
   /** Safe on any thread. */
   public long millis() {
     long own = host.timeMillis();
-    long uptime = host.uptimeMillis();
+    long uptime = host.uptimeMillis() - slewedMillis;
     ClockReading bounds = time;
     return bounds == null
         ? Math.max(own, floorMillis)
         : uptime + Math.clamp(own - uptime, bounds.least(), bounds.most());
+  }
+
+  /**
+   * The same, but until the time is known it is the latest that any clock in reach shows. To be
+   * late is the safe error for what ends, and for the date by which a poll finds a change. On any
+   * thread.
+   */
+  public long latestMillis() {
+    return isKnown()
+        ? millis()
+        : Math.max(millis(), host.uptimeMillis() - slewedMillis + latestHeard);
+  }
+
+  /** Whether the journal or another clock says that this host's is slow. Safe on any thread. */
+  public boolean hostSeemsSlow() {
+    return latestMillis() - host.timeMillis() > TOLERANCE_MILLIS;
   }
 
   /** Safe on any thread. */
@@ -84,17 +113,40 @@ public final class ClusterClock {
     ClockReading reading =
         ClockReading.between(timeMillis - SLACK_MILLIS, timeMillis + SLACK_MILLIS, askedAt, now);
     clocks.put(peer, new Heard(reading.narrowedBy(earlier == null ? null : earlier.reading), now));
+    if (!isKnown()) {
+      latestHeard = clocks.values().stream().mapToLong(it -> it.reading.least()).max().orElse(0);
+    }
   }
 
   /** A peer held this between the two uptimes. */
-  public void heard(Held held, long askedAt, long now, Collection<String> voters) {
+  public void heard(String peer, Held held, long askedAt, long now, Collection<String> voters) {
     ClockReading theirs = ClockReading.between(held.leastMillis, held.mostMillis, askedAt, now);
-    ClockReading mine = current(now);
-    // An uptime can hide a pause but never adds one, so of two equals the later is right.
-    if (held.serial > serial
-        || (held.serial == serial && mine != null && mine.lagBehind(theirs) > 0)) {
+    if (held.serial > serial) {
       take(theirs, now, voters);
       serial = held.serial;
+      equalSerials.clear();
+    }
+    if (held.serial == serial && current(now) instanceof ClockReading mine) {
+      equalSerials.put(peer, new Heard(theirs, now));
+      reconcile(mine, theirs, now);
+    }
+  }
+
+  /**
+   * Servers that began with one measurement have come to differ. An uptime can hide a pause but
+   * never adds one, so the later is right. But a small difference may come from an oscillator's
+   * rate, and then the median decides, so that the fastest does not carry the others with it.
+   */
+  private void reconcile(ClockReading mine, ClockReading theirs, long now) {
+    equalSerials.values().removeIf(heard -> now - heard.heardAt > FRESH_MILLIS);
+    List<ClockReading> all = new ArrayList<>(List.of(mine));
+    equalSerials.values().forEach(heard -> all.add(heard.reading.asOf(now)));
+    if (mine.lagBehind(theirs) > (all.size() > 2 ? TOLERANCE_MILLIS : 0)) {
+      time = theirs;
+    } else if (ClockReading.median(all, all.size(), TOLERANCE_MILLIS) instanceof ClockReading median
+        && !median.isWithin(0, mine)
+        && !goesBack(median, now)) {
+      time = median;
     }
   }
 
@@ -112,10 +164,13 @@ public final class ClusterClock {
       if (read.size() == voters.size() || !goesBack(median, now)) {
         take(median, now, voters);
         serial++;
+        equalSerials.clear();
       }
     } else if (serial == 0) {
       read = readings(site, now);
-      if (ClockReading.median(read, read.size(), TOLERANCE_MILLIS) instanceof ClockReading median) {
+      if (read.size() > 1
+          && ClockReading.median(read, read.size(), TOLERANCE_MILLIS)
+              instanceof ClockReading median) {
         time = median;
       }
     }
@@ -147,7 +202,7 @@ public final class ClusterClock {
     List<ClockReading> readings = new ArrayList<>();
     for (String server : servers) {
       if (server.equals(address)) {
-        long own = host.timeMillis() - host.uptimeMillis();
+        long own = host.timeMillis() - steadyMillis();
         readings.add(new ClockReading(own - SLACK_MILLIS, own + SLACK_MILLIS, now));
       } else if (clocks.get(server) instanceof Heard heard) {
         readings.add(heard.reading.asOf(now));

@@ -30,9 +30,10 @@ final class ClockCheck {
 
   /** A pause that the uptime hid has put every reading out. */
   void advance() {
+    long now = clock.steadyMillis();
     if (heard) {
       heard = false;
-      measure();
+      measure(now);
     }
     if (self.now() >= askAt || peers.clock().hasThawed()) {
       askAt = self.now() + ClusterClock.ASK_MILLIS;
@@ -42,36 +43,38 @@ final class ClockCheck {
   }
 
   void ask(Peer peer) {
-    peer.send(new TimeAsk(self.now()));
+    peer.send(new TimeAsk(clock.steadyMillis()));
   }
 
   void received(Peer peer, TimeAsk ask) {
-    if (clock.held(self.now()) instanceof ClusterClock.Held held) {
+    if (clock.held(clock.steadyMillis()) instanceof ClusterClock.Held held) {
       peer.send(
           new ClusterTime(ask.askedAt(), held.serial(), held.leastMillis(), held.mostMillis()));
     }
     peer.send(new TimeReply(ask.askedAt(), self.host().timeMillis()));
   }
 
-  void received(ClusterTime time) {
+  void received(Peer peer, ClusterTime time) {
     clock.heard(
+        peer.address(),
         new ClusterClock.Held(time.serial(), time.leastMillis(), time.mostMillis()),
         time.askedAt(),
-        self.now(),
+        clock.steadyMillis(),
         voters());
   }
 
   void received(Peer peer, TimeReply reply) {
-    peer.timed(self.now() - reply.askedAt());
-    clock.heard(peer.address(), reply.timeMillis(), reply.askedAt(), self.now());
+    long now = clock.steadyMillis();
+    peer.timed(Math.max(0, now - reply.askedAt()));
+    clock.heard(peer.address(), reply.timeMillis(), reply.askedAt(), now);
     heard = true;
   }
 
-  private void measure() {
+  private void measure(long now) {
     List<Peer> mates = peers.all().stream().filter(Peer::isLocal).toList();
     List<String> site = new ArrayList<>(List.of(self.address()));
     (mates.isEmpty() ? peers.all() : mates).forEach(peer -> site.add(peer.address()));
-    clock.measure(self.now(), voters(), site);
+    clock.measure(now, voters(), site);
   }
 
   private List<String> voters() {

@@ -35,6 +35,12 @@ public final class Liveness {
     return since(servedAt, address, peer != null && peer.saidServing() ? peer : null);
   }
 
+  /** Whether it refuses connections, or has not served for as long as a rescue waits. */
+  public boolean isGone(String address) {
+    return absentMillis(address) >= peers.timing().rescue()
+        || (peers.find(address) == null && peers.hasFailed(address));
+  }
+
   private long since(Map<String, Moment> times, String address, @Nullable Peer sign) {
     long now = peers.clock().awake();
     Moment last = times.get(address);

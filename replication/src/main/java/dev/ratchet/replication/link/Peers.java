@@ -49,6 +49,7 @@ public final class Peers {
   private final Membership membership;
   private final AwakeClock clock;
   private final DiskPace diskPace;
+  private final StorePace storePace;
   private final ActivePeers active = new ActivePeers();
   private final Liveness liveness = new Liveness(this);
   private final Map<Long, Stranger> strangers = new LinkedHashMap<>();
@@ -73,6 +74,7 @@ public final class Peers {
     membership = new Membership(self, log.ledger());
     clock = new AwakeClock(self);
     diskPace = new DiskPace(self, log, clock);
+    storePace = new StorePace(self, clock);
   }
 
   /** The link to an address, if there is one. If not, this dials it when a retry is due. */
@@ -152,6 +154,10 @@ public final class Peers {
 
   public Liveness liveness() {
     return liveness;
+  }
+
+  public StorePace storePace() {
+    return storePace;
   }
 
   public AwakeClock clock() {
@@ -374,7 +380,7 @@ public final class Peers {
 
   /** What this server's pulse tells the others: it serves, and its disk has room and keeps up. */
   public boolean canBeLeanedOn() {
-    return self.takesChanges() && !diskPace.isSlow();
+    return self.takesChanges() && !diskPace.isSlow() && !storePace.isSlow();
   }
 
   /** Makes every peer active if the pulse has news, or its period has come round. */

@@ -85,7 +85,7 @@ public final class Streams {
     switch (message) {
       case Hello _, Pulse _, Message.Stalls _, Message.WantBlocks _ -> {}
       case TimeAsk ask -> clocks.received(peer, ask);
-      case Message.ClusterTime time -> clocks.received(time);
+      case Message.ClusterTime time -> clocks.received(peer, time);
       case TimeReply reply -> clocks.received(peer, reply);
       case Want want -> peer.wanted(want);
       case Pull pull -> start(peer, pull);

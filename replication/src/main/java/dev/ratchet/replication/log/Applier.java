@@ -79,7 +79,7 @@ public final class Applier {
   }
 
   /** Whether the write checks must hear of each change that is journaled. */
-  boolean watchesTail() {
+  public boolean watchesTail() {
     return unconfirmedLimit != Long.MAX_VALUE;
   }
 
@@ -301,6 +301,11 @@ public final class Applier {
   /** Another run's position, if it has moved since this run began, and otherwise 0. */
   public long shownPosition(RunId run) {
     return shown.getOrDefault(run, 0L);
+  }
+
+  /** Whether the store has been given changes that it has yet to apply. */
+  public boolean awaitsStore() {
+    return dispatchedUsn > appliedUsn;
   }
 
   public long appliedUsn() {

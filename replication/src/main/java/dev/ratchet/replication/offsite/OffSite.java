@@ -82,7 +82,7 @@ public final class OffSite {
     ways = new WaysOut(self, log, applier, peers, remoteWitnesses);
     detour = new Detour(self, log.ledger(), peers, ways);
     news = new SiteNews(peers);
-    isolation = new Isolation(self.timing(), peers, news);
+    isolation = new Isolation(self, log.ledger().siteLists(), peers, news);
     departures = new Departures(self, log.ledger(), peers, copy);
     lastWrites = new LastWrites(self, log.ledger(), applier, copy);
     waiver = new Waiver(self, log.ledger(), copy, isolation, news, departures);

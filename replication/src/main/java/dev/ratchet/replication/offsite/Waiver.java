@@ -164,6 +164,6 @@ final class Waiver {
 
   /** Whether the site is alone, or shows writes from then that have yet to cross. */
   boolean isCutOff() {
-    return isolation.isAlone() || waivesShowing() || copy.usn() < shownWriteUsn;
+    return isolation.seemsAlone() || waivesShowing() || copy.usn() < shownWriteUsn;
   }
 }

@@ -10,6 +10,9 @@ public interface Host {
   /** A clock that only goes forward. */
   long uptimeMillis();
 
+  /** How much the machine's time service has added to the uptime by running it fast or slow. */
+  long slewedMillis();
+
   /** At least 16 bytes read from the operating system now, not from a generator in memory. */
   byte[] entropy();
 

@@ -30,7 +30,7 @@ public record OwnerTiming(
     long search,
     long answer) {
   public static final OwnerTiming DEFAULT =
-      new OwnerTiming(100, 250, 500, 1000, 1200, 1500, 2000, 2200, 3000, 10_000, 90_000);
+      new OwnerTiming(100, 250, 500, 1000, 1200, 1500, 2000, 2450, 3000, 10_000, 90_000);
 
   /** Throws {@link IllegalArgumentException} if an ordering does not hold. */
   public OwnerTiming {
@@ -40,6 +40,7 @@ public record OwnerTiming(
         0,
         renewal,
         lease,
+        Timing.longestElsewhere(lease),
         hold);
     Orderings.ascend("an answer is renewed while it counts", 0, retry, probe, renewal, fresh);
     Orderings.ascend("a request outwaits a change of owners", dial, redial + poll + hold, search);

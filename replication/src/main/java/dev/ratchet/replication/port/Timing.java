@@ -53,11 +53,14 @@ public record Timing(
     WanTiming wan,
     LinkTiming links) {
 
+  /** How much faster or slower than true time an uptime may run. Linux slews it by no more. */
+  public static final int SLEW_PERCENT = 10;
+
   public static final Timing DEFAULT =
       new Timing(
           250,
           1500,
-          120,
+          100,
           125,
           50,
           500,
@@ -85,7 +88,12 @@ public record Timing(
   public Timing {
     // Safety rule: hold-outlasts-lease.
     Orderings.ascend(
-        "a lease is renewed before it ends, and ends before its hold", 0, renewal, lease, hold);
+        "a lease is renewed before it ends, and ends before its hold",
+        0,
+        renewal,
+        lease,
+        longestElsewhere(lease),
+        hold);
     Orderings.ascend(
         "a late server is found within a lease, and stays out for longer",
         0,
@@ -122,6 +130,11 @@ public record Timing(
         links.lastRetry() + patience.greeting(),
         links.hearsay());
     Orderings.ascend("a backlog drains before the writes behind it give up", links.drain(), queued);
+  }
+
+  /** What the fastest uptime can count while the slowest counts a period. Both round down. */
+  public static long longestElsewhere(long millis) {
+    return Math.ceilDiv((millis + 1) * (100 + SLEW_PERCENT), 100 - SLEW_PERCENT);
   }
 
   /** Nearly two missed pulses. A word from a peer that has been silent this long has lapsed. */

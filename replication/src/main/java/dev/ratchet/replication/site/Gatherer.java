@@ -156,6 +156,14 @@ final class Gatherer {
     moved.or(latecomers.advance(offSiteMillis, origin -> origins.get(origin).commonUsn));
   }
 
+  /** Whether another server has reported that it shows a change which that run does not. */
+  boolean isOutrun(RunId run) {
+    return reporters.get(run) instanceof Reporter one
+        && reporters.values().stream()
+            .anyMatch(other ->
+                other.known.stream().anyMatch(origin -> other.head(origin) > one.head(origin)));
+  }
+
   private void askForUnknown(Reporter reporter) {
     BitSet unknown = (BitSet) moved.clone();
     unknown.andNot(reporter.known);

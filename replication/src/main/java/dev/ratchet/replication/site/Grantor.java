@@ -137,30 +137,23 @@ final class Grantor {
    * Ends the holds that have run out, and answers the asks.
    *
    * @param queued this server shows no more only because its journal waits for another site
-   * @param current this server's own leases are valid
-   * @return whether a server that is left out has asked
    */
-  boolean grant(boolean queued, boolean current) {
+  void grant(boolean queued) {
     // Safety rules: hold-outlasts-lease, new-run-waits.
     if (holdsMayEnd) {
       holdersChanged |= holds.values().removeIf(hold -> isEnding(hold) && self.reached(hold.until));
       holdsMayEnd = holds.values().stream().anyMatch(this::isEnding);
     }
-    boolean anyLate = false;
-    for (Mate mate : asking) {
-      anyLate |= grant(mate, sent(mate), current && heads.hasAllShown());
-    }
+    asking.forEach(mate -> grant(mate, sent(mate)));
     asking.clear();
     boolean vouches = self.reached(self.now() - self.ageMillis() + self.timing().hold());
     if (holdersChanged || vouches != vouching.vouches() || queued != vouching.queued()) {
       holdersChanged = false;
       vouching = new Vouching(List.copyOf(holds.keySet()), vouches, queued);
     }
-    return anyLate;
   }
 
-  /** Returns whether the grant has no length. */
-  private boolean grant(Mate mate, Sent sent, boolean current) {
+  private void grant(Mate mate, Sent sent) {
     // Safety rule: floor-then-lease.
     boolean renews = sent.floorTick != NOT_YET && holds.containsKey(mate.run());
     boolean late =
@@ -168,18 +161,17 @@ final class Grantor {
             || (!renews && isGuest(mate) && self.now() - sent.firstAskedAt < probation(mate));
     long millis = late ? 0 : self.timing().lease();
     if (renews) {
-      mate.send(new Grant(null, List.of(), millis, false));
+      mate.send(new Grant(null, List.of(), millis));
     } else {
       boolean first = sent.floorTick == NOT_YET;
       List<Position> floor = heads.since(first ? heads.baseTick() : sent.floorTick);
-      mate.send(new Grant(first ? heads.base() : null, floor, millis, late && current));
+      mate.send(new Grant(first ? heads.base() : null, floor, millis));
       sent.floorTick = heads.tick();
     }
     if (!late) {
       holdersChanged |=
           holds.put(mate.run(), new Hold(mate, self.now() + self.timing().hold())) == null;
     }
-    return late;
   }
 
   void heardFrom(Mate gatherer) {

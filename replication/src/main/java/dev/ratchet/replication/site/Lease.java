@@ -30,9 +30,6 @@ final class Lease {
   /** The list that was settled at the grantor when it last granted. */
   private @Nullable Stamp settled;
 
-  /** Whether the floors had every common change when the last grant was made. */
-  private boolean current;
-
   private boolean asking;
   private long askedAt = NONE;
   private long askedTurn;
@@ -50,14 +47,15 @@ final class Lease {
     askedTurn = turn;
   }
 
-  void received(Grant grant) {
+  /** Release 0.6.0 grants for longer than {@code mostMillis}, and holds for no longer. */
+  void received(Grant grant, long mostMillis) {
     // Safety rule: answer-under-lease.
     if (asking) {
       asking = false;
       grantedTurn = askedTurn;
-      current = grant.current();
+
       settled = grantor.settled;
-      validUntil = Math.max(validUntil, askedAt + grant.millis());
+      validUntil = Math.max(validUntil, askedAt + Math.min(grant.millis(), mostMillis));
       base = grant.base() == null ? base : grant.base();
       grant.floor().forEach(head -> lacking.put(head.run(), head));
     }
@@ -87,17 +85,6 @@ final class Lease {
   /** Whether it was asked for after a request came, or had not run out by then. */
   boolean covers(long requestTurn, long requestAt) {
     return grantedTurn > requestTurn || validUntil > requestAt;
-  }
-
-  /** Whether this alone proves that all is shown here which was common when a request came. */
-  boolean coversAlone(long requestTurn) {
-    // Safety rule: one-current-mate.
-    return current && isMet() && grantedTurn > requestTurn;
-  }
-
-  /** Whether its next grant is likely to cover requests alone, and soon. */
-  boolean mayCoverAlone(long overdueIfAskedBefore) {
-    return current && ((!asking && isMet()) || askedAt >= overdueIfAskedBefore);
   }
 
   /** Whether the grantor has seen lists come and go of which this server may know nothing. */

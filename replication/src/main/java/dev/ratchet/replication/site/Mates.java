@@ -73,8 +73,7 @@ final class Mates {
     List<String> absent = new ArrayList<>();
     for (String address : addresses) {
       Peer peer = peers.reach(address);
-      if (peers.liveness().absentMillis(address) >= self.timing().rescue()
-          || (peer == null ? peers.hasFailed(address) : !peer.isLocal())) {
+      if (peers.liveness().isGone(address) || (peer != null && !peer.isLocal())) {
         absent.add(address);
       }
     }

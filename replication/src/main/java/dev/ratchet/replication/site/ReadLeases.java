@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Says when this server may answer: while a quorum's leases prove that it shows every common
  * change. Leases are renewed only while clients read, so an idle site is silent.
  *
- * <p>A server that is left out has to ask after each request. It asks one member whose own leases
- * are valid, since asking them all would keep a server that is short of processors late for good.
+ * <p>A server that is left out has to ask after each request. It takes no single mate's word that
+ * it is current, since a pause may have left that mate with leases that only seem valid.
  */
 final class ReadLeases {
   /** Paces the asks of a server whose leases have no length. */
@@ -69,9 +69,6 @@ final class ReadLeases {
   private @Nullable Stamp settlement;
   private long settledAfterUsn;
   private List<List<String>> inForce = List.of();
-
-  /** The one member that is asked for each request, while this server is left out. */
-  private @Nullable Lease guide;
 
   private boolean stale = true;
   private boolean started;
@@ -119,14 +116,14 @@ final class ReadLeases {
   }
 
   void received(Mate mate, Grant grant) {
-    mate.lease.received(grant);
+    mate.lease.received(grant, self.timing().lease());
     leftOut = grant.millis() == 0;
     stale = true;
   }
 
   /** The links or the lists have changed. */
   void regroup() {
-    guide = null;
+    use();
     inForce = base == null ? List.of() : List.copyOf(lists.from(base).values());
     Set<String> members = new LinkedHashSet<>();
     lists.from(base).values().forEach(members::addAll);
@@ -248,8 +245,7 @@ final class ReadLeases {
   }
 
   private boolean isCovered(Waiting request) {
-    return (guide != null && guide.coversAlone(request.turn))
-        || suffice(lease -> lease.covers(request.turn, request.since));
+    return suffice(lease -> lease.covers(request.turn, request.since));
   }
 
   private void answerWaiting(boolean waived) {
@@ -283,22 +279,18 @@ final class ReadLeases {
             && !suffice(this::responds);
     blockedSince = blocked ? Math.min(blockedSince, clock.awake()) : NEVER;
     if (blocked) {
+      use();
       fetchFloor();
     }
     if (clock.awake() >= wantedUntil || validUntil == NEVER) {
       return;
     }
     Waiting first = waiting.peek();
-    if (first != null) {
-      chooseGuide();
-    }
+
     long pause = Math.max(PAUSE_MILLIS, tempo.pauseMillis() / 2);
     long clockOffset = self.clock().millis() - now;
     for (Lease lease : leases.values()) {
-      boolean urgent =
-          first != null
-              && !lease.covers(first.turn, first.since)
-              && (guide == null || lease.equals(guide));
+      boolean urgent = first != null && !lease.covers(first.turn, first.since);
       long dueAt =
           urgent
               ? lease.askedAt() + pause
@@ -323,22 +315,6 @@ final class ReadLeases {
   private boolean responds(Lease lease) {
     return lease.wasGranted()
         && !(lease.isAsking() && clock.elapsed() - lease.askedAt() > self.timing().late());
-  }
-
-  /** A server without a quorum could save no write, so it leans on nobody. */
-  private void chooseGuide() {
-    long overdue = clock.elapsed() - self.timing().late() / 2 - tempo.pauseMillis();
-    if (!areEnough(mates.granting())) {
-      guide = null;
-    } else if (guide == null || !guide.mayCoverAlone(overdue)) {
-      List<Lease> fit = leases.values().stream().filter(it -> it.mayCoverAlone(overdue)).toList();
-      guide = fit.isEmpty() ? null : fit.get(self.random().nextInt(fit.size()));
-    }
-  }
-
-  /** Whether a quorum's leases last beyond this turn's start, whatever an operator has waived. */
-  boolean areValid() {
-    return validUntil > clock.elapsed();
   }
 
   /** Bridges a cut that keeps the tree from delivering a change. */

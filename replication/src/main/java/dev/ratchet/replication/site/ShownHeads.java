@@ -197,13 +197,6 @@ final class ShownHeads {
     return uncommon.isEmpty() ? stretchTick : uncommon.element().afterTick;
   }
 
-  /**
-   * Whether the heads have all that a read here sees, and the store is not part way into a turn's.
-   */
-  boolean hasAllShown() {
-    return applier.appliedUsn() <= lastShownUsn;
-  }
-
   /** Rises whenever a head moves. */
   long tick() {
     return tick;

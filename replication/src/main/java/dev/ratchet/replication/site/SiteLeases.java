@@ -5,6 +5,7 @@ import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
+import dev.ratchet.replication.link.StorePace;
 import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
@@ -33,6 +34,7 @@ final class SiteLeases {
   private final LocalRun self;
   private final Applier applier;
   private final AwakeClock clock;
+  private final StorePace storePace;
   private final MemberLists lists;
   private final Mate me;
   private final Grantor grantor;
@@ -49,6 +51,7 @@ final class SiteLeases {
     this.applier = applier;
 
     clock = peers.clock();
+    storePace = peers.storePace();
     lists = log.ledger().siteLists().of(self.settings().site());
     mates = new Mates(self, log, peers, lists);
     heads = new ShownHeads(self, log, applier, clock);
@@ -85,7 +88,14 @@ final class SiteLeases {
       case LeaseAsk _ -> grantor.asked(mate);
       case Grant grant -> reads.received(mate, grant);
       case Wanted wanted -> grantor.received(mate, wanted);
-      case Late late -> grantor.received(late);
+      case Late late -> {
+        grantor.received(late);
+        if (late.runs().contains(self.run())) {
+          // Only a floor tells a server how far it is behind, and it may have no client to ask for
+          // one.
+          reads.use();
+        }
+      }
       case Common common -> {
         heads.common(common.heads());
         grantor.heardFrom(mate);
@@ -125,7 +135,8 @@ final class SiteLeases {
         gathering.choose();
       }
       boolean queued = isQueued(waitsForWan);
-      if (grantor.grant(queued, reads.areValid()) || queued) {
+      grantor.grant(queued);
+      if (queued) {
         reads.use();
       }
       report(me);
@@ -133,6 +144,8 @@ final class SiteLeases {
       if (gathering.gatherer() instanceof Gatherer gatherer) {
         gatherer.advance(offSiteMillis);
       }
+      storePace.measure(
+          applier, () -> gathering.gatherer() instanceof Gatherer it && it.isOutrun(self.run()));
     }
   }
 

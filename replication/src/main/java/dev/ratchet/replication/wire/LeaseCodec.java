@@ -31,7 +31,7 @@ final class LeaseCodec {
         if (m.base() != null) {
           m.base().write(out);
         }
-        out.list(m.floor(), Position::write).varLong(m.millis()).flag(m.current());
+        out.list(m.floor(), Position::write).varLong(m.millis()).flag(false);
       }
       case RoundRole m ->
           out.unsignedByte(123).flag(m.follows()).varLong(m.term()).texts(m.unheard());
@@ -56,12 +56,13 @@ final class LeaseCodec {
         yield new KnownList(Stamp.read(in), members, settled);
       }
       case 121 -> new LeaseAsk(in.flag());
-      case 122 ->
-          new Grant(
-              in.flag() ? Position.read(in) : null,
-              in.list(Position::read),
-              in.varLong(),
-              in.flag());
+      case 122 -> {
+        Grant grant =
+            new Grant(in.flag() ? Position.read(in) : null, in.list(Position::read), in.varLong());
+        // Release 0.6.0 says here whether its own leases seem valid, which proves nothing.
+        in.flag();
+        yield grant;
+      }
       case 123 -> new RoundRole(in.flag(), in.varInt(), in.texts());
       case 124 ->
           new Report(

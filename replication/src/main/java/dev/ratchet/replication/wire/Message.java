@@ -132,9 +132,8 @@ public sealed interface Message {
    *
    * @param base with a link's first floor, a change that implies all that the floor leaves out
    * @param floor what the sender has come to show since its last one; empty for a renewal
-   * @param current the sender's own leases prove that its floors so far have every common change
    */
-  record Grant(@Nullable Position base, List<Position> floor, long millis, boolean current)
+  record Grant(@Nullable Position base, List<Position> floor, long millis)
       implements LeaseMessage {}
 
   /**

@@ -3,6 +3,7 @@ package dev.ratchet.replication.write;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.ledger.WitnessLists;
 import dev.ratchet.replication.link.Peer;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,7 +241,10 @@ public final class Witnesses {
       // Clones that start together would each move whenever another one opens.
       return;
     }
-    List<String> list = choice.choose(healthy, barredUntil.keySet(), false);
+    List<String> barred = new ArrayList<>(deserters());
+    healthy.removeAll(barred);
+    barred.addAll(barredUntil.keySet());
+    List<String> list = choice.choose(healthy, barred, false);
     if (list != null && list.isEmpty()) {
       list = choice.choose(healthy, counted, true);
     }
@@ -252,6 +257,25 @@ public final class Witnesses {
     } else if (isEntryOutdated()) {
       change(counted);
     }
+  }
+
+  /**
+   * The members that are gone, if all witnesses are among them and the rest are a quorum. That
+   * quorum may need this server, which shows nothing without a witness, so it waits for none of
+   * them.
+   */
+  private List<String> deserters() {
+    MemberLists site = log.ledger().siteLists().of(self.settings().site());
+    if (!self.isServing() || !counted.stream().allMatch(peers.liveness()::isGone)) {
+      return List.of();
+    }
+    Set<String> left = site.everyone();
+    List<String> gone =
+        left.stream()
+            .filter(it -> !it.equals(self.address()) && peers.liveness().isGone(it))
+            .toList();
+    gone.forEach(left::remove);
+    return gone.containsAll(counted) && site.hasQuorum(left) ? gone : List.of();
   }
 
   /**

@@ -77,7 +77,9 @@ public final class SavedInTwoSites implements Observer {
 
   @Override
   public void durable(Machine machine, Fact fact) {
-    if (!firstSite.computeIfAbsent(fact.index(), _ -> machine.site()).equals(machine.site())) {
+    String first = firstSite.computeIfAbsent(fact.index(), _ -> machine.site());
+    if (!first.equals(machine.site()) && !inTwoSites.get(fact.index())) {
+      troubles.crossedFrom(first);
       inTwoSites.set(fact.index());
     }
   }
@@ -88,7 +90,7 @@ public final class SavedInTwoSites implements Observer {
     boolean saysCutOff =
         machine.replica() instanceof Replica replica && replica.siteStatus().cutOff();
     everyShowBound &= (bound && !saysCutOff) || fact.index() < settledFacts;
-    boolean wasAlone = troubles.longest() >= SILENCE;
+    boolean wasAlone = troubles.longest(machine.site()) >= SILENCE;
     boolean excused =
         orderedSites.contains(machine.site())
             || (fact.edit() == null
@@ -125,7 +127,7 @@ public final class SavedInTwoSites implements Observer {
     // A server counts whole milliseconds.
     long silence = SILENCE - MILLISECOND;
     return !machine.refusesWhenCutOff()
-        && troubles.duration() >= silence
+        && troubles.duration(machine.site()) >= silence
         && machine.now() - confirmedAt.getOrDefault(replica, 0L) >= silence;
   }
 

@@ -32,9 +32,17 @@ final class Troubles {
   private final World world;
   private final Map<Machine, Long> calmSince = new HashMap<>();
   private final Set<Machine> announced = new HashSet<>();
+
+  /** When another site last synced a change that each site had synced first. */
+  private final Map<String, Long> crossedAt = new HashMap<>();
+
+  /** The same as the trouble began, but no earlier than the fault that led up to it. */
+  private final Map<String, Long> silentSince = new HashMap<>();
+
+  private long faultlessAt;
   private long beganAt;
   private long lastAt;
-  private long longest;
+  private final Map<String, Long> longest = new HashMap<>();
 
   Troubles(World world) {
     this.world = world;
@@ -45,17 +53,21 @@ final class Troubles {
     long now = world.scheduler.now();
     noteAnnounced(now);
     if (world.wires.hasCuts() || hasLostTooMany()) {
+      if (beganAt == NONE) {
+        crossedAt.forEach((site, at) -> silentSince.put(site, Math.max(at, faultlessAt)));
+      }
       beganAt = Math.min(beganAt, Math.min(now - LOOK, world.wires.wanDeadSince()));
       lastAt = now;
     } else if (now - lastAt > RECOVERY) {
       beganAt = NONE;
     }
-    longest = Math.max(longest, duration());
+    world.machines().forEach(machine -> longest.put(machine.site(), longest(machine.site())));
     world.scheduler.after(LOOK, this::look);
   }
 
   private void noteAnnounced(long now) {
     boolean calm = !world.wires.hasCuts() && world.machines().stream().allMatch(Machine::isSound);
+    faultlessAt = calm ? now : faultlessAt;
     for (Machine machine : world.machines()) {
       if (!(machine.isSound()
               && machine.replica() instanceof Replica core
@@ -86,19 +98,28 @@ final class Troubles {
                 && core.status().voters().contains(mate.address()));
   }
 
-  /** How long the present trouble has lasted, with the time to recover from it. */
-  long duration() {
-    return beganAt == NONE ? 0 : world.scheduler.now() - beganAt;
+  void crossedFrom(String site) {
+    crossedAt.put(site, world.scheduler.now());
+  }
+
+  /**
+   * How long the present trouble has lasted, with the time to recover from it. A lesser fault that
+   * runs into it counts from the site's last change that crossed.
+   */
+  long duration(String site) {
+    return beganAt == NONE
+        ? 0
+        : world.scheduler.now() - Math.min(beganAt, silentSince.getOrDefault(site, NONE));
   }
 
   /** The longest that any has lasted since {@link #forget}. */
-  long longest() {
-    return Math.max(longest, duration());
+  long longest(String site) {
+    return Math.max(longest.getOrDefault(site, 0L), duration(site));
   }
 
   /** Every site has just saved a write in two sites. */
   void forget() {
     beganAt = NONE;
-    longest = 0;
+    longest.clear();
   }
 }

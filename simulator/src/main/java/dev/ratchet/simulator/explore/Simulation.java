@@ -195,13 +195,13 @@ public final class Simulation {
   /** The default, or any other that keeps the orderings. */
   private Timing timing() {
     Timing usual = Timing.DEFAULT;
-    int lease = oneOf(40, 120, 120, 300);
+    int lease = oneOf(40, 100, 100, 300);
     int ownersLease = oneOf(1000, 2000, 4000);
     return new Timing(
         oneOf(100, 250),
         usual.reach(),
         lease,
-        lease + oneOf(2, 5, 50),
+        Timing.longestElsewhere(lease) + oneOf(1, 1, 50),
         lease / oneOf(2, 3, 8),
         oneOf(200, 500, 5000),
         lease / oneOf(2, 2, 8),
@@ -241,7 +241,7 @@ public final class Simulation {
             oneOf(0, 1200),
             1500,
             ownersLease,
-            ownersLease + ownersLease / 10,
+            Timing.longestElsewhere(ownersLease) + 1,
             3000,
             10_000,
             90_000),

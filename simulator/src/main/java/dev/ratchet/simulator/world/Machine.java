@@ -25,6 +25,7 @@ public final class Machine {
   long dials;
   long microsPerApplied;
   long readyingDelay;
+  long storeHangsUntil;
   int failingFetches;
   long extraSyncMicros;
   long microsPerEvent;
@@ -36,6 +37,8 @@ public final class Machine {
   private long token;
   private @Nullable Long replayedEntropy;
   private long clockErrorMillis;
+  private Drift slew = Drift.NONE;
+  private Drift oscillator = Drift.NONE;
   private Room room = Room.PLENTY;
   private boolean everLackedRoom;
   private boolean powered;
@@ -249,12 +252,43 @@ public final class Machine {
   }
 
   public long clockError() {
-    return clockErrorMillis;
+    return clockErrorMillis + gainedMillis();
   }
 
   public void setClockError(long millis) {
     world.tell(this, "has a clock that is off by " + millis + " ms");
-    clockErrorMillis = millis;
+    clockErrorMillis = millis - gainedMillis();
+  }
+
+  /** Its time service runs its wall clock and its uptime that much fast, or slow if negative. */
+  public void slewClocks(int percent) {
+    world.tell(this, "has its clocks slewed by " + percent + "%");
+    slew = slew.from(now(), percent);
+  }
+
+  /** The same by a fault of its hardware, which nothing on the machine can measure. */
+  public void detuneClocks(int percent) {
+    oscillator = oscillator.from(now(), percent);
+  }
+
+  /** The microseconds that its clocks have counted. */
+  long ticks() {
+    return now() + slew.gained(now()) + oscillator.gained(now());
+  }
+
+  /** When its clocks will have counted so many at their present rate, or now if they have. */
+  long whenTicks(long ticks) {
+    return now()
+        + Math.ceilDiv(
+            100 * Math.max(0, ticks - ticks()), 100 + slew.percent() + oscillator.percent());
+  }
+
+  long slewedMillis() {
+    return slew.gained(now()) / MILLISECOND;
+  }
+
+  private long gainedMillis() {
+    return (ticks() - now()) / MILLISECOND;
   }
 
   /** From now on its store flushes nothing, as if each flush were still some seconds away. */
@@ -275,6 +309,11 @@ public final class Machine {
   /** Limits the store to that many changes a second. */
   public void setApplyRate(long perSecond) {
     microsPerApplied = Scheduler.SECOND / perSecond;
+  }
+
+  /** Its store applies nothing for so long, while its journal works. */
+  public void hangStore(long micros) {
+    storeHangsUntil = now() + micros;
   }
 
   /** Its store takes so much longer to ready the layers that it has fetched. */
@@ -486,7 +525,7 @@ public final class Machine {
   }
 
   long timeMillis() {
-    return EPOCH_MILLIS + world.scheduler.now() / MILLISECOND + clockErrorMillis;
+    return EPOCH_MILLIS + ticks() / MILLISECOND + clockErrorMillis;
   }
 
   Room room() {

@@ -18,6 +18,7 @@ public final class MemorySnapshot {
   /** One burst of inputs and the flush after it, with all that the host would answer meanwhile. */
   record Step(
       long uptimeMillis,
+      long slewedMillis,
       long timeMillis,
       long token,
       Room room,

@@ -38,6 +38,7 @@ final class ReplicaProcess implements Host {
   private List<Input> inbox = new ArrayList<>(2);
   private Step step;
   private long uptimeOffsetMillis;
+  private long slewOffsetMillis;
   private long entropyDraws;
   private long bootToken;
   private boolean serving;
@@ -149,7 +150,7 @@ final class ReplicaProcess implements Host {
     long dueMillis = execute(next);
     world.countStep(machine, next.inputs().size(), disk.lastUsn());
     if (!ended) {
-      setAlarm(Math.max(scheduler.now(), (dueMillis - uptimeOffsetMillis) * MILLISECOND));
+      setAlarm(machine.whenTicks((dueMillis - uptimeOffsetMillis) * MILLISECOND));
     }
   }
 
@@ -182,7 +183,9 @@ final class ReplicaProcess implements Host {
   void startApply(Input.Applied done, int changes) {
     underWay.add(done);
     if (!resuming) {
-      long doneAt = scheduler.now() + world.vary(world.conditions.applyDelay());
+      long doneAt =
+          Math.max(scheduler.now(), machine.storeHangsUntil)
+              + world.vary(world.conditions.applyDelay());
       appliesDoneAt = Math.max(appliesDoneAt, doneAt) + changes * machine.microsPerApplied;
       postAt(appliesDoneAt, done);
       if (!flushPlanned) {
@@ -229,6 +232,11 @@ final class ReplicaProcess implements Host {
   @Override
   public long uptimeMillis() {
     return step.uptimeMillis();
+  }
+
+  @Override
+  public long slewedMillis() {
+    return step.slewedMillis();
   }
 
   @Override
@@ -310,7 +318,8 @@ final class ReplicaProcess implements Host {
 
   private Step present(List<Input> inputs) {
     return new Step(
-        scheduler.now() / MILLISECOND + uptimeOffsetMillis,
+        machine.ticks() / MILLISECOND + uptimeOffsetMillis,
+        machine.slewedMillis() + slewOffsetMillis,
         machine.timeMillis(),
         machine.token(),
         machine.room(),
@@ -328,7 +337,8 @@ final class ReplicaProcess implements Host {
     if (replaying) {
       replaying = false;
       readsUntilSnapshot = -1;
-      uptimeOffsetMillis = step.uptimeMillis() - scheduler.now() / MILLISECOND;
+      uptimeOffsetMillis = step.uptimeMillis() - machine.ticks() / MILLISECOND;
+      slewOffsetMillis = step.slewedMillis() - machine.slewedMillis();
       step = present(step.inputs());
     }
   }
