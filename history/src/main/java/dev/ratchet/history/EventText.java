@@ -8,6 +8,7 @@ import dev.ratchet.directory.change.Author;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
@@ -140,6 +141,9 @@ public final class EventText {
     if (type.equals(Types.UNIQUE_MEMBER)
         && UidValue.of(MemberKind.UNIQUE_MEMBER, stored) instanceof UidValue parts) {
       return parts.withUid(shown(Types.MEMBER, parts.name()));
+    }
+    if (type.equals(BoundUrls.ATTR.type())) {
+      return new BoundUrls(new EntryFinder(directory.published())).shown(stored, () -> 0);
     }
     long named = entryIn(type, stored);
     if (named != EntryId.NONE) {

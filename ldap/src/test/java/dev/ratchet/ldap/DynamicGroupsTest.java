@@ -10,9 +10,11 @@ import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
+import com.unboundid.ldap.sdk.ModifyRequest;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
+import com.unboundid.ldap.sdk.controls.AssertionRequestControl;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -36,6 +38,23 @@ class DynamicGroupsTest extends OneClinic {
     admin.delete(group);
     assertThat(admin.getEntry(user(1), "memberOf").getAttributeValues("memberOf"))
         .doesNotContain(group);
+  }
+
+  @Test
+  void itsDatesMoveWithItsMembers() throws Exception {
+    String group = add("dated", "(title=dated)");
+    for (String date : List.of("modifyTimestamp", "uSNChanged")) {
+      String seen = admin.getEntry(group, date).getAttributeValue(date);
+      set(user(40), "title", date.equals("uSNChanged") ? "left" : "dated");
+      assertThat(admin.getEntry(group, date).getAttributeValue(date)).isNotEqualTo(seen);
+      assertThat(found(admin, "(&(%1$s>=%2$s)(!(%1$s=%2$s)))".formatted(date, seen)))
+          .contains(group);
+      ModifyRequest edit =
+          new ModifyRequest(group, new Modification(ModificationType.REPLACE, "description", date));
+      edit.addControl(new AssertionRequestControl("(" + date + "=" + seen + ")"));
+      admin.modify(edit);
+      assertRefused(ResultCode.ASSERTION_FAILED, () -> admin.modify(edit));
+    }
   }
 
   @Test

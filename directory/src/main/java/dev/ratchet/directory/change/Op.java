@@ -119,7 +119,9 @@ public sealed interface Op {
       /** Later changes carry members that it had at the delete of version {@code since}. */
       MEMBERS_FOLLOW,
       /** This change carries the last of them. */
-      MEMBERS_END
+      MEMBERS_END,
+      /** It is renamed by a server that knows of no earlier rename under format 5. */
+      FIRST_RENAME
     }
   }
 

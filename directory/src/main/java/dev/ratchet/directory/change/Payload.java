@@ -95,6 +95,7 @@ public final class Payload {
     return switch (op) {
       case Op.Delete delete -> !delete.ownStamp();
       case Op.HideTree hide -> hide.isListed();
+      case Op.HeldName held -> held.event() == Op.HeldName.Event.FIRST_RENAME;
       case Op.Rename rename -> rename.given() != null;
       default -> false;
     };

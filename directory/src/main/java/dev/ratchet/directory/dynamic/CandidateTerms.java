@@ -2,6 +2,7 @@ package dev.ratchet.directory.dynamic;
 
 import dev.ratchet.directory.entry.DerivedAttributes;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.LatestChange;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
@@ -15,7 +16,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** No index has computed members, so each term on a membership gains terms that find those. */
+/**
+ * No index has computed members, so each term on a membership or a date gains terms that find
+ * those.
+ */
 final class CandidateTerms {
   private final Memberships memberships;
 
@@ -41,6 +45,8 @@ final class CandidateTerms {
           !term.attr().equals(Memberships.MEMBER_OF)
               ? either(term, byName(groupsAbove(other).values()))
               : holdsDynamicGroup(other) ? Filter.Constant.TRUE : term;
+      case Filter.Leaf term when LatestChange.dates(term.attr()) ->
+          either(term, Stream.of(DynamicGroup.any(memberships.directory().schema())));
       default -> filter;
     };
   }

@@ -3,13 +3,16 @@ package dev.ratchet.directory.dynamic;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import java.lang.ref.SoftReference;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -17,7 +20,7 @@ import java.util.stream.Stream;
 /** An entry of the class {@code groupOfURLs}. Safe for any thread. */
 public final class DynamicGroup {
   public static final String CLASS = "groupOfURLs";
-  public static final Attr URL = Schema.standard().attr("memberURL");
+  public static final Attr URL = BoundUrls.ATTR;
 
   /** Parsing takes many times the text's size, so threads take turns. */
   private static final Object COMPILING = new Object();
@@ -31,8 +34,11 @@ public final class DynamicGroup {
   private final Attr members;
   private volatile long size = -1;
 
+  /** From these values, which were read once that USN was applied. */
+  private record Compiled(List<byte[]> values, List<MemberUrl> urls, long usn) {}
+
   /** An import, a merge or an earlier release can bring more than a write may. */
-  private volatile SoftReference<List<MemberUrl>> compiled = new SoftReference<>(null);
+  private volatile SoftReference<Compiled> compiled = new SoftReference<>(null);
 
   DynamicGroup(Entry entry, Directory directory) {
     this.directory = directory;
@@ -49,11 +55,15 @@ public final class DynamicGroup {
     return members;
   }
 
-  /** Compiled when they are first needed, and again if the heap has had no room to keep them. */
+  /**
+   * Compiled when they are first needed, and again if a name in them has changed or the heap has
+   * had no room to keep them.
+   */
   public List<MemberUrl> urls() {
-    if (compiled.get() instanceof List<MemberUrl> kept) {
-      return kept;
+    if (compiled.get() instanceof Compiled kept && kept.usn >= directory.published().renamedUsn()) {
+      return kept.urls;
     }
+    long usn = directory.appliedUsn();
     if (!(directory.getEvenIfHidden(id) instanceof Entry entry)) {
       return List.of();
     }
@@ -64,15 +74,15 @@ public final class DynamicGroup {
           "the memberURL of " + entry.dn() + " is too long for this server's heap; shorten it");
     }
     synchronized (COMPILING) {
-      List<MemberUrl> urls = compiled.get();
-      if (urls == null) {
-        urls =
-            values.stream()
-                .flatMap(value -> Stream.ofNullable(MemberUrl.parse(value, entry.schema())))
-                .filter(url -> url.base().isWithin(directory.base()))
-                .toList();
-        compiled = new SoftReference<>(urls);
-      }
+      List<MemberUrl> urls =
+          compiled.get() instanceof Compiled kept
+                  && Arrays.deepEquals(kept.values.toArray(), values.toArray())
+              ? kept.urls
+              : values.stream()
+                  .flatMap(value -> Stream.ofNullable(MemberUrl.parse(value, entry.schema())))
+                  .filter(url -> url.base().isWithin(directory.base()))
+                  .toList();
+      compiled = new SoftReference<>(new Compiled(values, urls, usn));
       return urls;
     }
   }
@@ -83,6 +93,11 @@ public final class DynamicGroup {
       size = MemberUrl.size(entry.values(URL), entry.schema());
     }
     return Math.max(0, size);
+  }
+
+  /** Matches every such group, and an index answers it. */
+  public static Filter any(Schema schema) {
+    return Filter.compile(com.unboundid.ldap.sdk.Filter.equals("objectClass", CLASS), schema);
   }
 
   public static boolean isAmong(List<byte[]> classes, Schema schema) {

@@ -21,7 +21,7 @@ public final class DynamicGroups {
             DynamicGroup.CLASS,
             id ->
                 Optional.ofNullable(directory.getEvenIfHidden(id))
-                    .filter(entry -> entry.isWithin(EntryId.BASE) && entry.has(DynamicGroup.URL))
+                    .filter(entry -> entry.isWithin(EntryId.BASE) && entry.hasUrls())
                     .filter(entry ->
                         DynamicGroup.isAmong(
                             entry.values(Types.OBJECT_CLASS.attr()), entry.schema()))

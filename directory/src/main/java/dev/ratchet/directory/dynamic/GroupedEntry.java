@@ -19,6 +19,9 @@ record GroupedEntry(Entry entry, FilterTarget stored, Memberships memberships)
 
   @Override
   public boolean anyValue(Attr attr, ValueTest test) {
+    if (memberships.isDateOfGroup(entry, attr)) {
+      return memberships.latest().passes(entry, attr, test);
+    }
     return stored.anyValue(attr, test)
         || memberships.computed(entry, attr, Integer.MAX_VALUE).stream().anyMatch(test::test);
   }
@@ -30,7 +33,9 @@ record GroupedEntry(Entry entry, FilterTarget stored, Memberships memberships)
 
   @Override
   public boolean hasValue(Filter.Equal term) {
-    if (stored.hasValue(term)) {
+    if (memberships.isDateOfGroup(entry, term.attr())) {
+      return anyValue(term.attr(), term);
+    } else if (stored.hasValue(term)) {
       return true;
     } else if (term.attr().equals(Memberships.MEMBER_OF)) {
       return named(term.dn()) instanceof Entry other

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
 import com.unboundid.ldap.sdk.SearchScope;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.schema.Dn;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The search in one value of {@code memberURL} (RFC 4516). */
 public record MemberUrl(Dn base, Scope scope, Filter filter) {
-  public static final int MAX_BYTES = 256 << 10;
+  public static final int MAX_BYTES = BoundUrls.MAX_BYTES;
 
   /** Of all dynamic groups together. */
   public static final int MAX_TOTAL_BYTES = 4 << 20;

@@ -5,6 +5,7 @@ import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.DerivedAttributes;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.LatestChange;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.storage.ReadLimit;
 import dev.ratchet.schema.Attr;
@@ -27,11 +28,16 @@ import org.jspecify.annotations.Nullable;
  * Adds the members of dynamic groups to what one reader sees. Whatever reads entries without it, as
  * roles, writes and copies do, sees only stored members.
  */
-public record Memberships(DynamicGroups groups, Reader reader) {
+public record Memberships(DynamicGroups groups, Reader reader, LatestChange latest) {
   /** Anyone who may add a group can make one of everybody, and a listing is held in memory. */
   private static final int MAX_LISTED_BYTES = 32 << 20;
 
   static final Attr MEMBER_OF = Types.MEMBER_OF.attr();
+
+  /** For one request, so that no group is dated later than the members that it shows. */
+  public Memberships(DynamicGroups groups, Reader reader) {
+    this(groups, reader, LatestChange.of(groups.directory().published()));
+  }
 
   /** The entry for a filter or a compare. */
   public FilterTarget target(Entry entry) {
@@ -59,6 +65,9 @@ public record Memberships(DynamicGroups groups, Reader reader) {
 
   /** An attribute's stored values and then its computed ones, or null for none. */
   public @Nullable Attribute complete(Entry entry, Attr attr, @Nullable Attribute stored) {
+    if (isDateOfGroup(entry, attr)) {
+      return Attribute.of(attr, List.of(latest.value(entry, attr)));
+    }
     List<byte[]> computed = computed(entry, attr, Integer.MAX_VALUE);
     if (computed.isEmpty()) {
       return stored;
@@ -79,6 +88,10 @@ public record Memberships(DynamicGroups groups, Reader reader) {
     return value.array();
   }
 
+  boolean isDateOfGroup(Entry entry, Attr attr) {
+    return LatestChange.dates(attr) && asGroup(entry) != null;
+  }
+
   /** The values that URLs give the attribute. A listing of members ends at {@code enough}. */
   List<byte[]> computed(Entry entry, Attr attr, int enough) {
     if (attr.equals(MEMBER_OF) && !groups.isEmpty()) {
@@ -93,7 +106,7 @@ public record Memberships(DynamicGroups groups, Reader reader) {
 
   /** Read from the entry itself, so that a read of another entry does not depend on any group. */
   @Nullable DynamicGroup asGroup(Entry entry) {
-    return groups.isEmpty() || !entry.has(DynamicGroup.URL)
+    return groups.isEmpty() || !entry.hasUrls()
         ? null
         : groups.all().stream().filter(group -> group.id() == entry.id()).findAny().orElse(null);
   }

@@ -267,6 +267,11 @@ public final class Entry implements FilterTarget {
     return new ViewValues(this, lookup).isAccount();
   }
 
+  /** Whether it has a memberURL. */
+  public boolean hasUrls() {
+    return stored().hasUrls();
+  }
+
   /** Whether it lists that very class. */
   public boolean hasClass(String name) {
     return values(Types.OBJECT_CLASS.attr()).stream()

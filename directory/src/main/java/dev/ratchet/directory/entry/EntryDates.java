@@ -41,7 +41,7 @@ record EntryDates(Entry entry, PublishedState published, SyncFloor floor) {
   /**
    * A staged portion is dated ahead, and a client that took that as its mark would miss changes.
    */
-  private long shownArrival() {
+  long shownArrival() {
     long now = Math.max(published.nowSeconds(), entry.row().modifiedSeconds());
     return Math.min(arrivedSeconds(), now);
   }

@@ -30,6 +30,11 @@ record EntryMatcher(Entry entry, EntryFinder lookup) {
     List<byte[]> derived = DerivedAttributes.values(entry, attr, lookup);
     if (derived != null && DerivedAttributes.memberKind(attr) != null) {
       return derived.stream().anyMatch(test::test) || anyWithOption(attr, test);
+    } else if (test instanceof Filter.Equal term
+        && LatestChange.dates(attr)
+        && entry.hasUrls()
+        && LatestChange.of(lookup.published()).wasShownSinceEdit(entry, term)) {
+      return true;
     } else if (derived != null) {
       // A client that syncs by time must see a change that arrived here after its last visit.
       boolean since =
@@ -48,6 +53,7 @@ record EntryMatcher(Entry entry, EntryFinder lookup) {
         && !StrayReferences.possibleIn(attr.type())
         && !LaterLockout.involves(attr)
         && !attr.equals(ShownEnds.ATTR)
+        && !attr.includes(BoundUrls.ATTR)
         && !attr.type().equals(Types.NS_ACCOUNT_LOCK)
         && !attr.type().equals(Types.PWD_END_TIME)
         && !entry.conflicted()

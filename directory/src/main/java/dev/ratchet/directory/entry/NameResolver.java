@@ -176,6 +176,21 @@ public final class NameResolver {
     return null;
   }
 
+  /**
+   * The present name of a value's entry. Once that is deleted, the value stands for whichever entry
+   * takes its name next. Null if it is to be read as it was written.
+   */
+  @Nullable Dn nameOrSuccessor(byte[] stored, LongSupplier written) {
+    Trail trail = followed(stored, written);
+    if (trail == null || trail.asWritten) {
+      return null;
+    }
+    while (entry(trail.at) == null && trail.takeNameOfDeleted()) {
+      trail.follow();
+    }
+    return entry(trail.at) instanceof Entry reached ? trail.nameBelow(reached) : null;
+  }
+
   /** The entry that a value has come to stand for, live or deleted, or {@link EntryId#NONE}. */
   public long idOf(byte[] stored) {
     return followed(stored, () -> 0) instanceof Trail trail && trail.rest.isEmpty()

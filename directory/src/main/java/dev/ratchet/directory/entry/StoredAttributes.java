@@ -30,6 +30,7 @@ final class StoredAttributes {
   private @Nullable Map<Attr, NamedValues> named;
   private @Nullable Attribute ends;
   private boolean hasReadEnds;
+  private @Nullable Attribute urls;
 
   StoredAttributes(Entry entry, EntryFinder lookup) {
     this.entry = entry;
@@ -56,6 +57,10 @@ final class StoredAttributes {
 
   @Nullable Attribute get(Attr attr) {
     return find(attr) instanceof Attribute found ? shown(found) : null;
+  }
+
+  boolean hasUrls() {
+    return anyInRow((attr, _, _, _) -> attr.equals(BoundUrls.ATTR));
   }
 
   NamedValues named(Attr attr) {
@@ -86,6 +91,11 @@ final class StoredAttributes {
         hasReadEnds = true;
       }
       return ends;
+    } else if (attribute.attr().equals(BoundUrls.ATTR)) {
+      if (urls == null) {
+        urls = new BoundUrls(lookup).attribute(entry, attribute);
+      }
+      return urls;
     }
     return namesEntries(attribute.attr(), attribute.ber(), attribute.berOffset())
         ? named(attribute).shown()
@@ -186,7 +196,9 @@ final class StoredAttributes {
   }
 
   private static boolean dependsOnEntries(Attr attr, byte[] ber, int offset) {
-    return namesEntries(attr, ber, offset) || attr.equals(ShownEnds.ATTR);
+    return namesEntries(attr, ber, offset)
+        || attr.equals(ShownEnds.ATTR)
+        || attr.equals(BoundUrls.ATTR);
   }
 
   private static boolean namesEntries(Attr attr, byte[] ber, int offset) {

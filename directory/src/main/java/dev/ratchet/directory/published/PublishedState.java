@@ -55,6 +55,8 @@ public final class PublishedState {
 
   volatile long seenUsn;
   public volatile long appliedUsn;
+  private volatile long appliedSeconds;
+  private volatile long renamedUsn;
 
   private volatile long drainEndsAtNanos = System.nanoTime();
 
@@ -95,6 +97,8 @@ public final class PublishedState {
     entries = progress.entries();
     appliedUsn = progress.usn();
     seenUsn = appliedUsn;
+    renamedUsn = appliedUsn;
+    appliedSeconds = nowSeconds();
 
     syncFloor = SyncFloor.read(store.database());
     minutes = new ArrivalMinutes(store.database());
@@ -247,6 +251,16 @@ public final class PublishedState {
     return usn;
   }
 
+  /** When the last batch was applied, or else when the store was opened. */
+  public long appliedSeconds() {
+    return appliedSeconds;
+  }
+
+  /** No later change has given any entry another name. Raised before a batch is written. */
+  public long renamedUsn() {
+    return renamedUsn;
+  }
+
   public void noteDraining(long changes) {
     drainedChanges.addAndGet(changes);
     drainEndsAtNanos = System.nanoTime() + DRAIN_GAP_NANOS;
@@ -315,6 +329,10 @@ public final class PublishedState {
 
   private void show(BatchEffects effects, Runnable write) {
     seenUsn = effects.usn();
+    appliedSeconds = nowSeconds();
+    if (effects.renamed().length > 0 || effects.reshapes() || effects.unlisted()) {
+      renamedUsn = effects.usn();
+    }
     history.publish(
         effects,
         () -> {

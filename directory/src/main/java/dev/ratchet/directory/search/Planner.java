@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.ConflictMarks;
 import dev.ratchet.directory.entry.DerivedAttributes;
 import dev.ratchet.directory.entry.Entry;
@@ -179,6 +180,9 @@ final class Planner {
       case Filter.And and -> and(and.terms());
       case Filter.Or or -> or(or.terms());
       case Filter.Not _, Filter.Extensible _ -> null;
+      // Their index has the stored forms, which are not the shown ones.
+      case Filter.Leaf term when isAny(term, Types.MEMBER_END, BoundUrls.ATTR.type()) ->
+          between(term.attr().type(), null, null);
       case Filter.Equal equal -> withDerived(equal(equal), equal);
       case Filter.Present present ->
           present.attr().type().equals(Types.OBJECT_CLASS)

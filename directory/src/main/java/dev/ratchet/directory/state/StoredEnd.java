@@ -85,7 +85,7 @@ public record StoredEnd(byte[] value, MemberEnd end, long memberId, long basis, 
 
   /** When it takes effect, as a version. One that was set in the past does so as it is written. */
   public long moment() {
-    return Math.max(end.millis(), stamp.version());
+    return Math.max(end.millis(), Math.max(stamp.version(), basis + 1));
   }
 
   /**

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.dynamic.DynamicGroup;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.recycle.Tombstones;
@@ -95,12 +97,15 @@ public final class ChangedEntries {
     byte[] usn = Long.toString(directory.clientUsn(baseline.sinceUsn())).getBytes(UTF_8);
     Filter changed =
         new Filter.Range(Types.USN_CHANGED.attr(), true, Types.USN_CHANGED.normalize(usn));
+    Entry base = Objects.requireNonNull(directory.get(EntryId.BASE));
     cursor =
-        directory.search(
-            Objects.requireNonNull(directory.get(EntryId.BASE)),
-            Scope.SUBTREE,
-            changed,
-            Access.ALL);
+        directory.published().renamedUsn() < baseline.sinceUsn()
+            ? directory.search(base, Scope.SUBTREE, changed, Access.ALL)
+            : directory.search(
+                base,
+                Scope.SUBTREE,
+                new Filter.Or(List.of(changed, DynamicGroup.any(directory.schema()))),
+                (entry, _) -> changed.matches(entry) || urlMovedSince(entry));
     unknown = content.dependencies.onChildren() && !baseline.displaced().isEmpty();
     checkRules();
     for (UUID uuid : baseline.displaced()) {
@@ -248,6 +253,14 @@ public final class ChangedEntries {
     }
     return deleted.size()
         + (directory.getEvenIfHidden(at) instanceof Entry live ? live.dn().size() : 0);
+  }
+
+  /** A rename changes the URLs that name its entry, and does not date their groups. */
+  private boolean urlMovedSince(Entry group) {
+    return group.hasUrls()
+        && BoundUrls.namesIn(group).stream()
+            .anyMatch(dn ->
+                directory.get(directory.matched(dn)) instanceof Entry named && movedSince(named));
   }
 
   /** An entry that is out of reach, and has not moved, is none of the copy's business. */

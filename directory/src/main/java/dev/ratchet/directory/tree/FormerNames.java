@@ -77,6 +77,9 @@ public final class FormerNames {
   /** The parts of the list of each of the {@link HiddenTrees}. */
   private static final int HIDDEN_LIST = 17;
 
+  /** The versions of the renames whose servers knew of no earlier one under format 5. */
+  private static final int FIRST_RENAMES = 18;
+
   /** An entry that held a name from the version {@code since}. */
   public record Tenure(long id, long since) {
     /** That of the name which the entry has now. */
@@ -108,6 +111,7 @@ public final class FormerNames {
   public static void keysOf(Op.HeldName op, Stamp stamp, Consumer<byte[]> keys) {
     switch (op.event()) {
       case FIRST_ADD -> keys.accept(Keys.posting(term(FIRST_ADDS), stamp.version()));
+      case FIRST_RENAME -> keys.accept(Keys.posting(term(FIRST_RENAMES), stamp.version()));
       case RETURN -> keys.accept(Keys.posting(term(RETURNS, op.id()), stamp.version()));
       case SOLE_NAME -> keys.accept(Keys.posting(term(SOLE_NAMES), op.id()));
       case MEMBERS_FOLLOW, MEMBERS_END -> ReturningGroups.keysOf(op, stamp, keys);
@@ -162,7 +166,16 @@ public final class FormerNames {
 
   /** The version of the first add under format 3, or {@link Long#MAX_VALUE} before there is one. */
   public long firstAdd() {
-    long[] versions = store.term(term(FIRST_ADDS));
+    return first(FIRST_ADDS);
+  }
+
+  /** The same for the first rename under format 5. */
+  public long firstRename() {
+    return first(FIRST_RENAMES);
+  }
+
+  private long first(int kind) {
+    long[] versions = store.term(term(kind));
     return versions.length == 0 ? Long.MAX_VALUE : versions[0];
   }
 

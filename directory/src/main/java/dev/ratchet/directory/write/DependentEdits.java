@@ -91,6 +91,7 @@ final class DependentEdits {
         && type.view() == null
         && !stamping.secret().test(type)
         && !Catalog.followsNames(type)
+        && !type.equals(Types.MEMBER_END)
         && !Edit.perValue(type.name())
         && MemberKind.of(type.name()) == null;
   }

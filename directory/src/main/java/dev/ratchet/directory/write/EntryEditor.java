@@ -9,6 +9,7 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.dynamic.DynamicGroup;
 import dev.ratchet.directory.entry.Attribute;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
@@ -251,7 +252,9 @@ final class EntryEditor {
   }
 
   private List<Edit> bound(Attr attr, List<Edit> edits) throws Refusal {
-    if (StrayReferences.possibleIn(attr.type())) {
+    if (attr.equals(BoundUrls.ATTR)) {
+      return new UrlBinder(reads, entry, Objects.requireNonNull(checkedRdn)).bind(edits);
+    } else if (StrayReferences.possibleIn(attr.type())) {
       return NameBinder.unbind(attr, entry, edits);
     } else if (!Catalog.followsNames(attr.type())) {
       return edits;

@@ -7,6 +7,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.UpperRdns;
 import dev.ratchet.directory.request.RdnRules;
 import dev.ratchet.directory.tree.FormerNames;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Types;
 import java.nio.charset.StandardCharsets;
@@ -94,6 +95,12 @@ final class NameRecords {
   /** Whether an add must record that format 3 has begun, which changes what plain text means. */
   static boolean isFirstAdd(Reads reads) {
     return new FormerNames(reads.directory().published().store()).firstAdd() == Long.MAX_VALUE;
+  }
+
+  /** The same for a rename and format 5, from which on the names in plain URLs follow renames. */
+  static boolean isFirstRename(Reads reads) {
+    return reads.stamping().format() >= Format.FIFTH
+        && new FormerNames(reads.directory().published().store()).firstRename() == Long.MAX_VALUE;
   }
 
   List<Op> ops() {

@@ -158,6 +158,9 @@ final class RenameOperation implements WriteOperation {
     if (soleName) {
       ops.add(new Op.HeldName(target.id(), name, 0, Op.HeldName.Event.SOLE_NAME));
     }
+    if (NameRecords.isFirstRename(reads)) {
+      ops.add(new Op.HeldName(target.id(), name, 0, Op.HeldName.Event.FIRST_RENAME));
+    }
     return ops;
   }
 }

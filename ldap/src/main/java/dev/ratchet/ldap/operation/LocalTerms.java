@@ -103,7 +103,7 @@ final class LocalTerms {
   private @Nullable AttributeType localType(Filter filter) {
     if (filter.getAttributeName() instanceof String name) {
       AttributeType type = schema.attr(name).type();
-      boolean ofGroup = target != null && target.row().isGroup();
+      boolean ofGroup = target != null && (target.row().isGroup() || target.hasUrls());
       return shows(type, Types.USN_CHANGED) || (ofGroup && shows(type, Types.MODIFY_TIMESTAMP))
           ? type
           : null;

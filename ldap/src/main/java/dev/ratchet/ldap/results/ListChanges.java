@@ -2,6 +2,7 @@ package dev.ratchet.ldap.results;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
@@ -67,6 +68,7 @@ final class ListChanges {
         && !type.operational()
         && !type.holdsNames()
         && !type.equals(Types.MEMBER_END)
+        && !attr.includes(BoundUrls.ATTR)
         && MemberKind.of(type.name()) == null
         && !ReadAccess.secret(type);
   }

@@ -3,6 +3,7 @@ package dev.ratchet.reconcile.recover;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Attribute;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
@@ -148,6 +149,9 @@ public final class BackupEntries {
         }
       }
       CopiedValues all = CopiedValues.of(attribute.attr().name(), plain, uuids, late);
+      if (attribute.attr().equals(BoundUrls.ATTR)) {
+        all = all.waitingAs(new BoundUrls(new EntryFinder(old.published()))::bind);
+      }
       copied.add(
           refers
               ? all.waitingAs(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.state.AttributeState;
@@ -62,7 +63,7 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past) {
     BiFunction<String, byte[], Object> meaning =
         (attribute, value) -> {
           AttributeType type = directory.schema().attr(attribute).type();
-          return type.holdsNames()
+          return type.holdsNames() || type.equals(BoundUrls.ATTR.type())
               ? List.of(
                   text.entryIn(type, value),
                   directory.schema().identity(type, text.shown(type, value)))

@@ -3,8 +3,10 @@ package dev.ratchet.reconcile.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.DeletedName;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.UnmarkedLoser;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.request.Mod;
@@ -83,7 +85,13 @@ public final class CopiedEntry {
   /** An entry that is gone is not named by its old DN, which its successor would inherit. */
   private void read(Attr attr, CopiedValues given, Directory directory) {
     List<byte[]> values = new ArrayList<>();
-    given.base64().forEach(value -> values.add(Base64.getDecoder().decode(value)));
+    for (String value : given.base64()) {
+      values.add(
+          attr.equals(BoundUrls.ATTR) && given.waiting().get(value) instanceof String form
+              ? new BoundUrls(new EntryFinder(directory.published()))
+                  .shown(Base64.getDecoder().decode(form), () -> 0)
+              : Base64.getDecoder().decode(value));
+    }
     for (String named : given.uuids()) {
       EntryValue value = EntryValue.parse(named);
       if (directory.get(value.entry()) instanceof Entry entry) {

@@ -115,6 +115,20 @@ class RecoveryTest extends TwoStores {
   }
 
   @Test
+  void aUrlComesBackWithThePresentNameOfItsBase() throws Exception {
+    String group = "cn=all,o=h";
+    save(east, "dn: " + group + "|objectClass: groupOfURLs|memberURL: ldap:///ou=icu,o=h??one");
+    backUp();
+    save(
+        east,
+        modify(group, "delete: memberURL"),
+        WritableStore.rename("ou=icu,o=h", "ou=ward", null));
+    assertThat(recover(group)).hasSize(1);
+    assertThat(east.values(group, "memberURL")).containsExactly("ldap:///ou=ward,o=h??one");
+    assertThat(recover(group)).isEmpty();
+  }
+
+  @Test
   void aDeletedMemberKeepsItsEnd() throws Exception {
     backUp();
     nurseForAnHour(BOB);

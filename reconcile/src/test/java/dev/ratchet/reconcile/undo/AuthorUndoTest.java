@@ -374,6 +374,20 @@ class AuthorUndoTest extends TwoStores {
   }
 
   @Test
+  void aUrlReturnsWithTheNameOfItsBase() {
+    String group = "cn=all,o=h";
+    String url = "ldap:///ou=lab,o=h??one";
+    as(admin, "dn: " + group + "|objectClass: groupOfURLs|memberURL: " + url);
+    as(
+        job,
+        WritableStore.rename("ou=lab,o=h", "ou=ward", null),
+        modify(group, "replace: memberURL|memberURL: ldap:///o=h"));
+    assertThat(undo()).hasSize(2);
+    assertThat(east.values(group, "memberURL")).containsExactly(url);
+    assertThat(undo()).isEmpty();
+  }
+
+  @Test
   void aRenewalIsTakenBack() {
     as(admin, nurseForAnHour(BOB));
     passOnBoth(7_200_000);

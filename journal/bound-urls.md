@@ -1,0 +1,36 @@
+# A dynamic group follows the directory
+
+## Names
+
+A `memberURL` was text, so a rename emptied its group. A group that denies access then admits everyone.
+
+| Option | Verdict |
+|---|---|
+| Refuse the rename, or rewrite the URLs with it | Not built. The renaming server may lack the group, as [with DN values](bound-names.md). |
+| Read the text through the record of former names, as of its own stamp | Kept for imports and older data. Alone it fails for a URL that is written after a rename which its server has not seen. |
+| **Store each name's bound form after the text** | Chosen (`BoundUrls`). It covers the base, and the filter's terms on attributes that hold DNs. |
+
+A URL shows the present names, and the group's members come from exactly what it shows. A part in which no name has changed stays as it was written.
+So exports need nothing more. `undo` and `recover` read the bound forms, and the feed sends a group again if an entry that it names has moved.
+
+A DN value ends with its entry. A name in a URL passes to the next holder instead, since a unit that is deleted and loaded again would leave the group empty for good.
+
+Under 0.6.0 a site may have renamed a unit and given its name to a new one, which the group then meant. The upgrade must not undo that.
+So the first rename under format 5 says so in its change, and plain text follows no earlier one. That also keeps all servers alike during the upgrade.
+
+## Dates
+
+SSSD keeps a group's members until its `modifyTimestamp` differs.
+
+| Option | Verdict |
+|---|---|
+| Date the groups that each change bears on | Not built. An apply would have to read each entry, and test every URL before and after. |
+| Give a dynamic group no date | Not built. A poll would never find it. |
+| **Show the server's last change of any entry** | Chosen (`LatestChange`). |
+
+The date is taken as the request begins, so it is never later than the members beside it. Only searches and compares show it. The feed has no computed members, and would send every such group after every write.
+An assertion of a date that a search has shown holds until the group itself is edited, or no conditional write of such a group could succeed on a busy server.
+
+## What it costs
+
+None of this was timed. Every poll returns every dynamic group in its scope, unless nothing at all has changed. After any rename, the next read of `memberOf` resolves the names in all URLs again.

@@ -1,0 +1,101 @@
+package dev.ratchet.security;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
+import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.directory.write.fixture.WritableStore.delete;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.directory.write.fixture.WritableStore.rename;
+import static dev.ratchet.directory.write.fixture.WritableStore.unit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.directory.entry.Attribute;
+import dev.ratchet.model.Format;
+import dev.ratchet.schema.Types;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A dynamic group of all in the ICU, while the entries that its URL names are renamed. */
+class BoundUrlsTest extends TwoServers {
+  private static final String GROUP = "cn=denied,o=h";
+  private static final String WARD = "ou=ward,o=h";
+
+  private static String url(String base) {
+    return "ldap:///" + base + "??one?(objectClass=person)";
+  }
+
+  private static String group(String url) {
+    return "dn: " + GROUP + "|objectClass: groupOfURLs|memberURL: " + url;
+  }
+
+  private static int members(Fixture at) {
+    Attribute members =
+        at.security.searchAccess(at.admin).asSeen(at.entry(GROUP), Types.MEMBER.attr());
+    return members == null ? 0 : members.values().size();
+  }
+
+  private void write(Fixture at, String... ldifs) {
+    for (String ldif : ldifs) {
+      pass(1000);
+      at.save(ldif);
+    }
+  }
+
+  private void assertAfterHeal(String url, int members) {
+    heal();
+    for (Fixture at : List.of(server, other)) {
+      assertThat(at.values(GROUP, "memberURL")).containsExactly(url);
+      assertThat(members(at)).isEqualTo(members);
+    }
+  }
+
+  @Test
+  void theBaseFollowsARenameBeyondACutAndBack() {
+    write(other, rename(ICU, "ou=ward", null), unit(ICU));
+    write(server, group(url(ICU)));
+    assertThat(members(server)).isEqualTo(2);
+    assertAfterHeal(url(WARD), 2);
+    write(server, delete(ICU), rename(WARD, "ou=icu", null));
+    assertAfterHeal(url(ICU), 2);
+  }
+
+  @Test
+  void soDoTheNamesInTheFilter() {
+    String url = "ldap:///o=h??sub?(&(manager=%s)(memberOf=%s))";
+    write(server, set(ANN, "manager", CAT), group(url.formatted(CAT, NURSES)));
+    assertThat(members(server)).isOne();
+    write(other, rename(CAT, "uid=kit", null), rename(NURSES, "cn=carers", null));
+    assertAfterHeal(url.formatted("uid=kit,ou=lab,o=h", "cn=carers,o=h"), 1);
+  }
+
+  @Test
+  void aNewNameIsEscaped() {
+    write(server, group(url(ICU)), rename(ICU, "ou=who? 5% é", null));
+    assertThat(members(server)).isEqualTo(2);
+  }
+
+  @Test
+  void aUrlIsRemovedAsItShows() {
+    write(server, group(url(ICU)) + "|memberURL: " + url(LAB), rename(ICU, "ou=ward", null));
+    write(server, modify(GROUP, "delete: memberURL|memberURL: " + url(WARD)));
+    assertAfterHeal(url(LAB), 1);
+  }
+
+  @Test
+  void aDeletedBaseIsSucceededByItsNamesake() {
+    write(server, group(url(LAB)), delete(CAT), delete(LAB));
+    assertAfterHeal(url(LAB), 0);
+    write(server, unit(LAB), person(CAT), rename(LAB, "ou=ward", null));
+    assertAfterHeal(url(WARD), 1);
+  }
+
+  @Test
+  void aUrlOfFormat4FollowsOnlyLaterRenames() {
+    server.core.format = Format.FOURTH;
+    write(server, group(url(ICU)), rename(ICU, "ou=old", null), rename(LAB, "ou=icu", null));
+    assertAfterHeal(url(ICU), 1);
+    write(other, rename(ICU, "ou=ward", null));
+    assertAfterHeal(url(WARD), 1);
+  }
+}
