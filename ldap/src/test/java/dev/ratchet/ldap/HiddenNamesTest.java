@@ -106,6 +106,50 @@ class HiddenNamesTest extends OneClinic {
     }
   }
 
+  @Test
+  void oneThatAReplaceKeepsDoesNotLeaveItsPolicy() throws Exception {
+    String group = "cn=doctors," + BASE;
+    admin.add(
+        "dn: " + group, "objectClass: groupOfNames", "member: " + user(5), "member: " + HIDDEN);
+    admin.add(
+        "dn: cn=strict,cn=config",
+        "objectClass: ratchetPolicy",
+        "pwdMinLength: 16",
+        "member: " + group);
+
+    clerk.modify(group, new Modification(REPLACE, "member", user(5), user(6)));
+
+    assertThat(values(admin, group, "member")).containsExactlyInAnyOrder(user(5), user(6), HIDDEN);
+  }
+
+  @Test
+  void aRuleStillHidesAnAttributeThatHasBecomeASecret() throws Exception {
+    String oid = "1.3.6.1.4.1.32473.1";
+    String named = "( " + oid + " NAME 'doorPin' ";
+    admin.modify(
+        "cn=schema",
+        new Modification(ADD, "attributeTypes", named + "SYNTAX 1.3.6.1.4.1.1466.115.121.1.40 )"));
+    admin.add("dn: cn=pins,cn=config", "objectClass: ratchetReadRule", "ratchetAttribute: doorPin");
+    admin.add(
+        "dn: cn=sync,cn=config",
+        "objectClass: ratchetAccessRule",
+        "ratchetRole: password-reader",
+        "member: " + user(7));
+    admin.modify(
+        user(8),
+        new Modification(ADD, "objectClass", "extensibleObject"),
+        new Modification(ADD, "doorPin", "4711"));
+    admin.modify(
+        "cn=schema",
+        new Modification(DELETE, "attributeTypes", oid),
+        new Modification(ADD, "attributeTypes", named + "SUP userPassword )"));
+
+    try (LDAPConnection reader = clinic.as(7)) {
+      assertThat(values(reader, user(8), "userPassword")).isNotEmpty();
+      assertThat(values(reader, user(8), "doorPin")).isNull();
+    }
+  }
+
   private static void addGroup(String dn) throws Exception {
     admin.add(
         "dn: " + dn,

@@ -127,6 +127,24 @@ class WaitingWriteTest extends OneClinic {
     }
   }
 
+  @Test
+  void noneFollowsAWriteThatTheOwnerMayYetMake() throws Exception {
+    try (RawClient job = clinic.rawAdmin()) {
+      job.pipeline(
+          List.of(
+              replace(user(10), "mail", "first@x"),
+              replace(user(10), "title", "follows"),
+              replace(user(11), "title", "apart")));
+      assertThat(job.resultCodes(1)).containsExactly(0);
+      first.join().failed(true);
+      assertThat(job.resultCodes(2))
+          .containsExactly(ResultCode.TIME_LIMIT_EXCEEDED_INT_VALUE, UNAVAILABLE);
+
+      job.pipeline(List.of(replace(user(10), "title", "sent after the answer")));
+      assertThat(job.resultCodes(1)).containsExactly(0);
+    }
+  }
+
   private static void overtake(String dn) throws Exception {
     Thread.sleep(GIVING_UP_MILLIS);
     admin.modify(dn, set("title", "newer"));

@@ -169,6 +169,11 @@ public final class AttributeType {
     return equality == MatchingRule.DN || equality == MatchingRule.UNIQUE_MEMBER;
   }
 
+  /** Whether a write of it sets the account's password. */
+  public boolean isPassword() {
+    return equals(Types.USER_PASSWORD) || view == View.UNICODE_PASSWORD;
+  }
+
   /** True for the type itself too. */
   public boolean isSubtypeOf(AttributeType other) {
     return equals(other) || (supertype != null && supertype.isSubtypeOf(other));

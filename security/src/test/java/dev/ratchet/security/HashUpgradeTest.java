@@ -32,6 +32,20 @@ class HashUpgradeTest extends TwoServers {
   }
 
   @Test
+  void thePasswordKeepsItsOnePlaceInTheHistory() throws Exception {
+    server.save(policy("pwdInHistory: 2"));
+    server.save(modify(BOB, "replace: userPassword|userPassword: " + hash("pw")));
+    int length = server.values(BOB, "pwdHistory").size();
+    pass(5000);
+    upgrade(BOB);
+
+    String stored = server.values(BOB, "userPassword").getFirst();
+    assertThat(server.values(BOB, "pwdHistory"))
+        .hasSize(length)
+        .anyMatch(item -> item.endsWith(stored));
+  }
+
+  @Test
   void anEarlierResetInAnotherSiteWins() throws Exception {
     other.save(modify(BOB, "replace: userPassword|userPassword: " + hash("new")));
     pass(60_000);

@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.MatchingRule;
-import dev.ratchet.schema.Types;
-import dev.ratchet.schema.View;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,9 +45,7 @@ public final class Counters {
     Map<Attr, Mod> deletes = new HashMap<>(0);
     for (Mod mod : mods) {
       AttributeType type = mod.attr().type();
-      if (mod.values().isEmpty()
-          || type.equals(Types.USER_PASSWORD)
-          || type.view() == View.UNICODE_PASSWORD) {
+      if (mod.values().isEmpty() || type.isPassword()) {
         continue;
       }
       if (mod.kind() == Mod.Kind.DELETE) {

@@ -15,6 +15,7 @@ import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class DeleteOperation implements WriteOperation {
   private final Entry target;
   private final WriteGuard guard;
+  private final @Nullable DoomedEntries doomed;
   private final Reads reads;
   private final IdSet reliedOn = new IdSet();
   private final Deletes deletes;
@@ -38,6 +40,10 @@ final class DeleteOperation implements WriteOperation {
     this.target = target;
     this.guard = guard;
     this.reads = reads;
+    this.doomed = doomed;
+    if (doomed != null) {
+      doomed.begin(reads.directory());
+    }
     Stamp tree =
         doomed != null && doomed.hidden() instanceof HiddenTrees.Hidden hidden
             ? hidden.stamp()
@@ -100,7 +106,7 @@ final class DeleteOperation implements WriteOperation {
   private boolean collect(Entry entry) throws LDAPException {
     reads.dependOn(ReadKey.place(entry.id()));
     reads.dependOn(ReadKey.children(entry.id()));
-    guard.allow(entry);
+    Objects.requireNonNull(doomed).allow(entry, guard);
     if (!collectBelow(entry.id()) || deletes.isFull()) {
       return false;
     } else if (!deletes.contains(entry.id())) {
@@ -116,7 +122,8 @@ final class DeleteOperation implements WriteOperation {
 
   @Override
   public Plan plan(@Nullable Entry current, @Nullable PendingEntry pending) {
-    return new Plan(current, List.of(), List.of(), target.nameStamp().version());
+    long below = doomed == null ? 0 : doomed.lastCame();
+    return new Plan(current, List.of(), List.of(), Math.max(target.nameStamp().version(), below));
   }
 
   /** An entry that came into the subtree while it was being listed has not overtaken the delete. */

@@ -24,7 +24,32 @@ final class DoomedEntries {
   private int left;
   private HiddenTrees.@Nullable Hidden hidden;
   private boolean hasStepped;
+  private long begunAtUsn = -1;
+  private long lastCame;
   private long top = EntryId.NONE;
+
+  /**
+   * Checks the right to delete the entry, and notes when it came into the subtree. One that comes
+   * once the work has begun has not overtaken the delete, or a busy subtree could never be deleted.
+   */
+  void allow(Entry entry, WriteGuard guard) throws LDAPException {
+    guard.allow(entry);
+    if (entry.usnChanged() <= begunAtUsn) {
+      lastCame = Math.max(lastCame, entry.nameStamp().version());
+    }
+  }
+
+  /** Only the first call counts. */
+  void begin(Directory directory) {
+    if (begunAtUsn < 0) {
+      begunAtUsn = directory.clientUsn(directory.appliedUsn());
+    }
+  }
+
+  /** The highest version among the names that {@link #allow} has noted. */
+  long lastCame() {
+    return lastCame;
+  }
 
   /** Makes the job one that carries out the delete of a hidden tree. */
   void carryOut(HiddenTrees.Hidden tree) {
@@ -39,7 +64,7 @@ final class DoomedEntries {
 
   IdRanges listForHiding(Directory directory, Entry top, WriteGuard guard) throws LDAPException {
     this.top = top.id();
-    return listing.list(directory, top, guard);
+    return listing.list(directory, top, entry -> allow(entry, guard));
   }
 
   /**
@@ -72,7 +97,7 @@ final class DoomedEntries {
       for (long parent : parents) {
         for (long id : directory.children(parent, Integer.MAX_VALUE)) {
           if (seen.add(id) && directory.getEvenIfHidden(id) instanceof Entry entry) {
-            guard.allow(entry);
+            allow(entry, guard);
             level.add(id);
           }
         }

@@ -6,7 +6,6 @@ import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.IdRanges;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.IdSet;
-import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.storage.Ids;
 
 /**
@@ -14,11 +13,16 @@ import dev.ratchet.directory.storage.Ids;
  * attempt reads only what has changed since the one before.
  */
 final class TreeListing {
+  /** Throws if the delete may not take the entry. */
+  interface Guard {
+    void allow(Entry entry) throws LDAPException;
+  }
+
   private IdSet ids = new IdSet();
   private long top = EntryId.NONE;
   private long listedAtUsn;
 
-  IdRanges list(Directory directory, Entry target, WriteGuard guard) throws LDAPException {
+  IdRanges list(Directory directory, Entry target, Guard guard) throws LDAPException {
     long usn = directory.appliedUsn();
     Ids changed = new Ids();
     if (top == target.id()
@@ -34,7 +38,7 @@ final class TreeListing {
   }
 
   /** An entry that has come or gone has taken its children along. */
-  private void review(long[] first, Directory directory, WriteGuard guard) throws LDAPException {
+  private void review(long[] first, Directory directory, Guard guard) throws LDAPException {
     for (long[] level = first; level.length > 0; ) {
       Ids crossed = new Ids();
       for (long id : level) {
@@ -51,7 +55,7 @@ final class TreeListing {
   }
 
   /** Returns whether that changes the list. */
-  private boolean review(long id, Directory directory, WriteGuard guard) throws LDAPException {
+  private boolean review(long id, Directory directory, Guard guard) throws LDAPException {
     if (directory.get(id) instanceof Entry entry && entry.isWithin(top)) {
       guard.allow(entry);
       return ids.add(id);

@@ -263,10 +263,20 @@ class LateWritesTest {
   @Test
   void anAddBelowItsTopDoesNotOvertakeATreeDelete() {
     here.core.pass(500);
+    here.core.hold();
+    var add = here.start(person("uid=new,ou=lab,o=h"));
+    var tree = here.start(delete("ou=lab,o=h"), TREE_DELETE.forRequester(waited(500)));
+    here.core.release();
+    assertThat(List.of(add, tree)).allMatch(write -> write.join().saved());
+  }
+
+  @Test
+  void unlessItCameWhileTheDeleteWaitedToBegin() {
+    here.core.pass(500);
     here.save(person("uid=new,ou=lab,o=h"));
     here.core.pass(500);
     var tree = here.start(delete("ou=lab,o=h"), TREE_DELETE.forRequester(waited(1000)));
-    assertThat(tree.join().code()).isEqualTo(ResultCode.SUCCESS);
+    assertThat(tree.join().code()).isEqualTo(ResultCode.UNAVAILABLE);
   }
 
   @Test

@@ -3,8 +3,10 @@ package dev.ratchet.ldap.connection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ModificationType;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.dynamic.DynamicGroup;
 import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.ldap.message.Filters;
 import dev.ratchet.ldap.message.LdapRequest;
@@ -47,10 +49,17 @@ final class Footprint {
   private int mentionedBytes;
   private boolean writesPassword;
 
+  /** Whether it may change who is in a group, and so any account's password policy. */
+  private boolean regroups;
+
+  /** Whether it ends all names in an attribute, of which it must look up the hidden ones. */
+  private boolean replacesNames;
+
   private Footprint(Dn from, Dn to, boolean changesNames) {
     this.from = from;
     this.to = to;
     this.changesNames = changesNames;
+    regroups = changesNames;
   }
 
   /** The schema and the configuration bear on every update. So does one that cannot be read. */
@@ -108,7 +117,13 @@ final class Footprint {
   boolean overlaps(Footprint other) {
     return other.touches(from)
         || (changesNames && (other.touches(to) || other.mentions(this)))
-        || (other.changesNames && mentions(other));
+        || (other.changesNames && mentions(other))
+        || choosesPolicyOf(other)
+        || other.choosesPolicyOf(this);
+  }
+
+  private boolean choosesPolicyOf(Footprint other) {
+    return regroups && other.writesPassword && !other.changesNames;
   }
 
   /**
@@ -116,7 +131,11 @@ final class Footprint {
    * write is checked against the modifies before it, but looks up names and passwords as shown.
    */
   boolean mayFollowStampOf(Footprint earlier) {
-    return !earlier.changesNames && !earlier.writesPassword && !writesPassword && !from.isRoot();
+    return !earlier.changesNames
+        && !earlier.writesPassword
+        && !writesPassword
+        && !replacesNames
+        && !from.isRoot();
   }
 
   /** Whether it may have a {@link UniqueFootprint}. */
@@ -138,13 +157,15 @@ final class Footprint {
   }
 
   private Footprint withAttributes(BerReader list, Schema schema) {
+    regroups = false;
     for (int count = 0; list.hasMore(); count++) {
       if (count == MAX_ATTRIBUTES) {
         return EVERYTHING;
       }
       BerReader attribute = list.enter(Tag.SEQUENCE);
+      long kind = ModificationType.ADD_INT_VALUE;
       if (!changesNames) {
-        attribute.integer(Tag.ENUMERATED);
+        kind = attribute.integer(Tag.ENUMERATED);
         attribute = attribute.enter(Tag.SEQUENCE);
       }
       AttributeType type = schema.attr(attribute.text(Tag.OCTETS)).type();
@@ -153,9 +174,12 @@ final class Footprint {
         return EVERYTHING;
       }
       written.add(type);
-      writesPassword |= type.equals(Types.USER_PASSWORD);
+      writesPassword |= type.isPassword();
+      regroups |= MemberKind.of(type.name()) != null || type.equals(DynamicGroup.URL.type());
       if (type.holdsNames()) {
-        mention(MemberKind.of(type.name()), attribute.enter(Tag.SET));
+        BerReader values = attribute.enter(Tag.SET);
+        replacesNames |= kind == ModificationType.REPLACE_INT_VALUE || !values.hasMore();
+        mention(MemberKind.of(type.name()), values);
       }
     }
     return this;

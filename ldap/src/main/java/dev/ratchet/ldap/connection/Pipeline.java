@@ -1,6 +1,8 @@
 package dev.ratchet.ldap.connection;
 
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.capacity.Timeline;
 import dev.ratchet.ldap.message.LdapReply;
@@ -10,7 +12,9 @@ import dev.ratchet.model.Format;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.schema.AttributeType;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +45,9 @@ final class Pipeline {
   private final RequestScheduler session;
   private final ServingRun run;
   private final List<Slot> slots = new ArrayList<>();
+
+  /** The updates that may yet be made on another server, with when that was answered. */
+  private final Map<Footprint, Long> unsure = new IdentityHashMap<>(1);
 
   /** Stands for the connection where it may be remembered after its end. */
   private final Object identity = new Object();
@@ -309,18 +316,42 @@ final class Pipeline {
         });
   }
 
-  private static CompletableFuture<Supplier<LdapReply>> begin(Slot slot) {
+  private CompletableFuture<Supplier<LdapReply>> begin(Slot slot) {
     try {
       slot.begunNanos = System.nanoTime();
       slot.request.timeline.enter(RequestStage.WORK, slot.begunNanos);
       slot.requireWaiting();
+      if (followsUnsure(slot)) {
+        throw Refusal.of(
+            ResultCode.UNAVAILABLE,
+            "an update that was sent before this one has an unknown outcome; nothing was written");
+      }
       return slot.work.apply(slot);
     } catch (LDAPException refusal) {
       return CompletableFuture.completedFuture(() -> LdapReply.of(refusal));
     }
   }
 
+  /**
+   * Such an update could take effect after this one. If this one was sent after that answer, it has
+   * the later date, and so wins.
+   */
+  private boolean followsUnsure(Slot slot) {
+    if (unsure.isEmpty()) {
+      return false;
+    }
+    long oldest = slots.getFirst().request.arrivedNanos;
+    unsure.values().removeIf(answered -> oldest - answered > 0);
+    return unsure.entrySet().stream()
+        .anyMatch(earlier ->
+            slot.request.arrivedNanos - earlier.getValue() <= 0
+                && earlier.getKey().overlaps(slot.footprint()));
+  }
+
   private void answer(Slot slot, LdapReply reply) {
+    if (reply.code.equals(ResultCode.TIME_LIMIT_EXCEEDED) && !slot.stamped) {
+      unsure.put(slot.footprint(), System.nanoTime());
+    }
     slots.remove(slot);
     slot.answered = true;
     running--;

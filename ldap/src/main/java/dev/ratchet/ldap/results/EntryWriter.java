@@ -56,11 +56,6 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
         write(attribute, out);
       }
     }
-    if (!storedViews.isEmpty() && isOfActiveDirectory(entry)) {
-      Stream.of(View.values())
-          .filter(view -> view != View.TOKEN_GROUPS)
-          .forEach(view -> storedViews.add(view.attr(entry.schema())));
-    }
     if (!storedViews.isEmpty() || !selection.views().isEmpty()) {
       views(entry, storedViews).forEach(view -> writeEncoded(entry, view, out));
     }
@@ -74,9 +69,16 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
     return entry.hasClass("user") || entry.hasClass("group");
   }
 
-  /** The views that were named, and the selected ones among {@code others}. */
-  private List<Attribute> views(Entry entry, List<Attr> others) {
-    return Stream.concat(selection.views().stream(), others.stream())
+  /** The views that were named, and the selected ones among those that the entry shows unasked. */
+  private List<Attribute> views(Entry entry, List<Attr> stored) {
+    Stream<Attr> others =
+        !stored.isEmpty() && isOfActiveDirectory(entry)
+            ? Stream.of(View.values())
+                .filter(view -> view != View.TOKEN_GROUPS)
+                .map(view -> view.attr(entry.schema()))
+            : Stream.empty();
+    return Stream.of(selection.views().stream(), stored.stream(), others)
+        .flatMap(views -> views)
         .distinct()
         .filter(attr -> shows(entry, attr))
         .flatMap(attr -> Stream.ofNullable(access.asSeen(entry, attr)))
@@ -90,7 +92,7 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
     }
   }
 
-  /** The attributes for a feed, whose consumer gets no view that it neither names nor holds. */
+  /** The attributes for a feed. */
   public List<Attribute> shown(Entry entry) {
     List<Attribute> shown = new ArrayList<>();
     List<Attr> storedViews = new ArrayList<>(0);

@@ -117,6 +117,17 @@ class FeedTest {
   }
 
   @Test
+  void aDomainsUserHasTheViewsThatASearchGives() throws Exception {
+    admin.add("dn: cn=ann," + Clinic.BASE, "objectClass: user", "sAMAccountName: ann");
+    var request = new SearchRequest(Clinic.BASE, SearchScope.SUB, "(cn=ann)", "*");
+    SearchResultEntry searched = admin.searchForEntry(request);
+    request.addControl(new ContentSyncRequestControl(ContentSyncRequestMode.REFRESH_ONLY));
+
+    assertThat(admin.search(request).getSearchEntries().getFirst().getAttributes())
+        .containsAll(searched.getAttributes());
+  }
+
+  @Test
   void aCertificateIsSentInTheEncodingThatASearchGives() throws Exception {
     byte[] certificate = {0x30, 0};
     admin.modify(

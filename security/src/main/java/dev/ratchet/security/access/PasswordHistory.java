@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * @param length how many passwords before the current one it keeps
  * @param nowMillis the time of the write
  */
-record PasswordHistory(int length, long nowMillis) {
+public record PasswordHistory(int length, long nowMillis) {
   private static final String OCTET_STRING = "1.3.6.1.4.1.1466.115.121.1.40";
 
   /** TIME#SYNTAX#LENGTH#HASH, as in draft-behera-ldap-password-policy. */
@@ -72,10 +72,24 @@ record PasswordHistory(int length, long nowMillis) {
       all.removeIf(item -> item.hash.equals(hash));
       prepend(all, hash);
     }
-    List<Item> remaining = kept(all);
+    return difference(before, kept(all));
+  }
+
+  /** What keeps a password in its place when it is stored under another hash. */
+  public static List<Mod> rehashed(Entry account, byte[] old, byte[] next) {
+    List<Item> before = newestFirst(account);
+    String from = new String(old, ISO_8859_1);
+    String to = new String(next, ISO_8859_1);
+    return difference(
+        before,
+        before.stream()
+            .map(item -> item.hash.equals(from) ? Item.of(item.millis, to) : item)
+            .toList());
+  }
+
+  private static List<Mod> difference(List<Item> before, List<Item> after) {
     return Stream.of(
-            difference(Mod.Kind.DELETE, before, remaining),
-            difference(Mod.Kind.ADD, remaining, before))
+            difference(Mod.Kind.DELETE, before, after), difference(Mod.Kind.ADD, after, before))
         .filter(mod -> !mod.values().isEmpty())
         .toList();
   }

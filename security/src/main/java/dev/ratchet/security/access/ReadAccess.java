@@ -130,6 +130,7 @@ public final class ReadAccess implements Reader {
                     && configuration.isPrivilegedToken(entry.dn()));
     Way way = key ? Way.KEY : Account.isOne(entry) ? Way.HASH : Way.OTHER_SECRET;
     return granted
+        && (!type.known() || now.reads(entry, type))
         && ((keepsCopy ? !callers.staysClosed(way, entry) : callers.isOpen(way, entry))
             || (key && Secrets.isMasterPrincipal(entry)));
   }

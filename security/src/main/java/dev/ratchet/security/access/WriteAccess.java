@@ -207,7 +207,15 @@ public final class WriteAccess implements WriteGuard {
       throw denied(
           "only an administrator can change the members of a read rule's, a milder policy's or a read-only server's group");
     }
-    requireNoGuardedSignIn(target, edits);
+    requireNoGuardedSignIn(
+        target,
+        update instanceof ParsedWrite.Modify modify && mayNameHidden(modify)
+            ? reading.hiddenNames().sparingHidden(modify, target).mods()
+            : edits);
+  }
+
+  private boolean mayNameHidden(ParsedWrite.Modify modify) {
+    return modify.mods().stream().anyMatch(mod -> reading.hidesNamesIn(mod.attr()));
   }
 
   private void requireNoGuardedSignIn(@Nullable Entry target, List<Mod> edits) throws Refusal {
@@ -319,7 +327,7 @@ public final class WriteAccess implements WriteGuard {
           LockEdits.complete(null, effects(null, add.mods()), configuration),
           add.original());
     } else if (update instanceof ParsedWrite.Modify modify
-        && modify.mods().stream().anyMatch(mod -> reading.hidesNamesIn(mod.attr()))
+        && mayNameHidden(modify)
         && directory.get(modify.dn()) instanceof Entry target) {
       allow(target);
       return reading.hiddenNames().sparingHidden(modify, target);

@@ -14,7 +14,7 @@ public record Rights(
             && readRules.showEntry(entry, this));
   }
 
-  /** For an entry that passed {@link #reads(Entry)}, and an attribute that is no secret. */
+  /** For an entry that passed {@link #reads(Entry)}. A secret needs a role too. */
   public boolean reads(Entry entry, AttributeType type) {
     return administrator || readRules.showAttribute(entry, type, this);
   }

@@ -8,11 +8,13 @@ import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.access.PasswordHistory;
 import dev.ratchet.security.hashing.HashTurn;
 import dev.ratchet.security.hashing.PasswordPool;
 import dev.ratchet.security.password.Digest;
 import dev.ratchet.security.password.StoredPassword;
 import dev.ratchet.security.policy.Account;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -63,13 +65,8 @@ public final class HashUpgrades {
       pace.count(System.nanoTime());
       var _ =
           pool.hashInSpareTime(HashTurn.local("upgrade", turn.name()), password)
-              .thenCompose(hash ->
-                  new Upgrade(account, stored)
-                      .submit(
-                          writer,
-                          List.of(
-                              new Mod(
-                                  Mod.Kind.REPLACE, Types.USER_PASSWORD.attr(), List.of(hash)))))
+              .thenCompose(
+                  hash -> new Upgrade(account, stored).submit(writer, mods(account, stored, hash)))
               .whenComplete((saved, failure) -> {
                 if (failure == null && saved) {
                   busy.set(false);
@@ -80,6 +77,12 @@ public final class HashUpgrades {
                 }
               });
     }
+  }
+
+  private static List<Mod> mods(Entry account, byte[] stored, byte[] hash) {
+    List<Mod> mods = new ArrayList<>(PasswordHistory.rehashed(account, stored, hash));
+    mods.addFirst(new Mod(Mod.Kind.REPLACE, Types.USER_PASSWORD.attr(), List.of(hash)));
+    return mods;
   }
 
   private static boolean isFast(byte[] stored) {

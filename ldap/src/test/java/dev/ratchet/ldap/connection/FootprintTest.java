@@ -1,0 +1,44 @@
+package dev.ratchet.ldap.connection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.protocol.ModifyRequestProtocolOp;
+import com.unboundid.ldap.sdk.ModifyRequest;
+import dev.ratchet.ldap.message.LdapRequest;
+import dev.ratchet.ldap.wire.BerReader;
+import dev.ratchet.schema.Schema;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FootprintTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          true;  cn=g; add: member|member: uid=a;       uid=a; replace: userPassword|userPassword: x
+          true;  cn=g; replace: member|member: cn=other; uid=a; replace: userPassword|userPassword: x
+          true;  uid=a; replace: userPassword|userPassword: x; cn=g; add: member|member: uid=a
+          true;  uid=a; replace: unicodePwd|unicodePwd: x; uid=a; delete: unicodePwd|unicodePwd: x
+          true;  cn=g; add: member|member: uid=a;       cn=g;  replace: member|member: uid=b
+          true;  cn=g; add: seeAlso|seeAlso: uid=a;     cn=g;  delete: seeAlso
+          false; cn=g; add: member|member: uid=a;       cn=g;  add: member|member: uid=b
+          false; cn=g; add: member|member: uid=a;       uid=a; replace: title|title: x
+          """)
+  void anUpdateWaitsUntilWhatItLooksUpIsShown(
+      boolean waits, String firstDn, String firstChange, String secondDn, String secondChange)
+      throws Exception {
+    Footprint first = modify(firstDn, firstChange);
+    Footprint second = modify(secondDn, secondChange);
+
+    assertThat(first.overlaps(second) && !second.mayFollowStampOf(first)).isEqualTo(waits);
+  }
+
+  private static Footprint modify(String dn, String change) throws Exception {
+    var request =
+        new ModifyRequest(("dn: " + dn + "|changetype: modify|" + change).split("\\|", -1));
+    byte[] bytes = new ModifyRequestProtocolOp(request).encodeProtocolOp().encode();
+    return Footprint.read(
+        new LdapRequest(1, new BerReader(bytes), 0, 0, 1 << 20), Schema.initial());
+  }
+}
