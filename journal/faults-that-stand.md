@@ -29,7 +29,7 @@ No entry is lost. The log names `init --keep-entries`, which takes seconds.
 | A copy has no byte budget. | A source gives only a few at a time, all from one nice thread. | The budget [was removed](seeding-speed.md) because it set the time to rejoin. No value suits both a gigabit link and a fast disk. |
 | The administrator and readers are never locked out, and `pwdMinLength` is 1. | | The manual promises all three. Anyone could otherwise lock out every application. |
 | Passwords go to other servers of the site, and fingerprints stay in memory. | `password-checks = local` stops the first. | Only a holder of the cluster secret or of a memory image gains, and either has every hash already. [The trade](argon2-roofline.md) is unchanged. |
-| A rotation trusts the old secret. [`rotation-gives-the-secret-to-a-holder-of-the-old-one`] | A server with no data and a copy of the old secret took the ports of one that was down. It never joined, and got the new secret. | It is all that tells a server from an impostor, so no message can do better. [A key for each server](rotating-the-secret.md) could be enrolled with it too. `secret step` lets the hosts carry the new secret instead. |
+| A rotation trusts the old secret. It was [narrowed later](bugs/rotation-gives-the-secret-to-a-holder-of-the-old-one.md). | A server with no data and a copy of the old secret took the ports of one that was down. It never joined, and got the new secret. | It is all that tells a server from an impostor, so no message can do better. [A key for each server](rotating-the-secret.md) could be enrolled with it too. `secret step` lets the hosts carry the new secret instead. |
 | A removed server keeps `ldap.key`. [`removed-server-keeps-the-key-for-clients`] | | Nothing can take a file from a host that is gone. `ratchet certificate` can start a new authority. |
 | An import drops most access rules, its passwords stop expiring, and clear text becomes `{SSHA512}`. [`import-drops-an-access-rule`] | | Other servers' rules have no exact form here, and [a guess](what-an-import-bars.md) hides too much or too little. Argon2id for 40M entries would take days of processor time. |
 | A large tree delete shows half done. [`large-tree-delete-shows-half-done`] | | One change [has to fit the heap](bounds-in-bytes.md) of every server. |

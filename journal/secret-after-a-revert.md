@@ -26,7 +26,7 @@ So a copy of one data directory could give a secret of its own to any server tha
 
 The receiver now takes only a secret that it holds already, or one whose certificate has a notice, signed with the receiver's secret, that this was replaced. No such notice exists for a secret that is in use.
 
-Notices are public, so such a copy can still forge a parcel for a server that really is behind, if it comes before the true one. To close that, the sender would have to keep something private of every former secret, and we did not build it.
+Notices are public, so such a copy can still forge a parcel for a server that really is behind, if it comes before the true one. To close that, the sender would have to keep something private of every former secret, which [came later](secret-for-absent-servers.md).
 A holder of the old secret needs no parcel: the reverted server trusts it on both ports until the true one comes.
 
 ## Why the two limits stay

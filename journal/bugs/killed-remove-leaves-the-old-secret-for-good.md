@@ -6,6 +6,6 @@
 
 **Cause.** The removal was recorded before anything said that a rotation was owed.
 
-**Fix.** A secret is staged first, which raises the alarm after a minute. A rerun accepts the removed name and finishes the rotation. So a removal uses up two of the secrets' numbers.
+**Fix.** A secret is staged first, which raises the alarm after a minute. A rerun accepts the removed name and finishes the rotation. So a removal uses up two of the secrets' numbers. Later the debt [became part of the removal](../secret-for-absent-servers.md).
 
-**Test.** `OwedRotationTest.theRotationIsOwedBeforeTheRemovalIsRecorded`
+**Test.** `OwedRotationTest.aRemovalThatIsEndedHalfWayRaisesAnAlarmAndCanBeRunAgain`

@@ -8,4 +8,4 @@
 
 **Fix.** The judgement is gone. Naming a removed server always rotates the secret, at the cost of a needless rotation if the first command had finished.
 
-**Test.** `OwedRotationTest.theRotationIsOwedBeforeTheRemovalIsRecorded`
+**Test.** `OwedRotationTest.aRemovalThatIsEndedHalfWayRaisesAnAlarmAndCanBeRunAgain`

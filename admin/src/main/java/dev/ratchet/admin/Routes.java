@@ -238,7 +238,7 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/voucher" -> sessions.open(request.body(SignIn.class), request.text("client"));
       case "POST /api/voucher/check" -> sessions.check(request.body(Voucher.class));
       case "POST /api/certificate" ->
-          new Issuer(server.config(), replicas).issue(request.body(Issuer.Request.class));
+          new Issuer(server, replicas).issue(request.body(Issuer.Request.class));
       case "GET /api/secret" -> new SecretRoutes(server).held();
       case "POST /api/secret" -> new SecretRoutes(server).take(request);
       case "GET /api/secret/holders" -> new SecretRoutes(server).holders();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import dev.ratchet.replication.record.Identity;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -280,6 +281,18 @@ public final class DataDirectory implements AutoCloseable {
   public static void restore(Path state, Path target) throws IOException {
     StoredIdentity.markRestored(state);
     install(state, target);
+  }
+
+  /** Like {@link FileDisk#saveTicket}, for a state that is not open. */
+  public static void putTicket(Path state, byte[] ticket) throws IOException {
+    DurableFiles.save(state.resolve(FileDisk.TICKET), ticket);
+  }
+
+  /** Whether the state is a restored backup, or another server's, that has yet to start here. */
+  public static boolean isBroughtIn(Folder state, String address) throws IOException {
+    StoredIdentity stored = new StoredIdentity(state.path());
+    String last = stored.get().map(Identity::address).orElse("");
+    return stored.isRestored() || !(last.isEmpty() || last.equals(address));
   }
 
   /** Makes a synced state the first of a data directory. Of two that race, one gets the name. */

@@ -105,6 +105,13 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
   }
 
+  /** Whether a dial of the address reaches a server that calls itself so. It blocks. */
+  public boolean leadsToItsServer(String peer) {
+    Probe probe = new Probe();
+    endpoint.dial(peer, Purpose.PROBE, probe);
+    return probe.answer.thenApply(it -> it.address().equals(peer)).exceptionally(_ -> false).join();
+  }
+
   private String notHere(String problem) {
     return "the advertised address " + address + " does not lead to this server: " + problem;
   }

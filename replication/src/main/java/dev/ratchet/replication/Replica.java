@@ -190,6 +190,8 @@ public final class Replica {
     if (peer == null) {
       if (message instanceof Hello hello) {
         greeted(link, hello);
+      } else if (message instanceof Message.Readmitted back) {
+        peers.membership().received(back);
       }
     } else if (!streams.received(peer, message)) {
       switch (message) {

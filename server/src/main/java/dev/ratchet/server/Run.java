@@ -249,6 +249,9 @@ final class Run implements Host {
     StartStep<PeerNetwork> peers = StartStep.start("open-peers", () -> openNetwork(address));
     Storage opened;
     try {
+      if (damaged == null) {
+        Storage.dateIfBroughtIn(data, address);
+      }
       opened =
           damaged == null
               ? Storage.open(

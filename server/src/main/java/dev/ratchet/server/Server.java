@@ -202,6 +202,15 @@ public final class Server implements ServerProcess {
     return ldap().metrics();
   }
 
+  /** Whether a dial of the address reaches a server that calls itself so. It blocks. */
+  public boolean reaches(String address) {
+    return supervisor
+        .run()
+        .flatMap(Run::network)
+        .filter(it -> it.leadsToItsServer(address))
+        .isPresent();
+  }
+
   /** This run's bytes by peer address. */
   public Map<String, PeerBytes> traffic() {
     return supervisor.run().flatMap(Run::network).map(PeerNetwork::traffic).orElse(Map.of());

@@ -3,6 +3,7 @@ package dev.ratchet.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,45 @@ class DismissalHistoriesTest {
 
     story.server("A").readmit("s4");
     story.settle();
+  }
+
+  @Test
+  void aServerThatIsRevertedToBeforeAReadmissionHearsOfItFromTheReadmittedOne() {
+    Story story = Story.of(3);
+    story.server("C").crash();
+    story.server("A").declareGone("s2");
+    story.seconds(5);
+    DiskImage monday = story.snapshot("A");
+    story.server("A").readmit("s2");
+    story.server("C").start();
+    story.settle();
+    story.server("B").crash();
+    story.server("A").declareGone("s1");
+    story.seconds(5);
+    Fact write = story.save("C");
+
+    story.revert("A", monday);
+    story.until(() -> story.shows("A", write));
+    story.seconds(5);
+    story.save("A");
+    story.save("C");
+  }
+
+  @Test
+  void anEarlierReadmissionDoesNotOutweighASecondRemoval() {
+    Story story = Story.of(3);
+    story.server("A").declareGone("s2");
+    story.seconds(5);
+    story.server("A").readmit("s2");
+    story.settle();
+    story.network("AB C");
+    story.server("A").declareGone("s2");
+    story.seconds(5);
+
+    story.network("ABC");
+    story.seconds(20);
+    assertThat(story.hasLink("A", "C")).isFalse();
+    assertThat(story.status("C").nextStep()).endsWith("ratchet readmit s2");
   }
 
   private static void restoreOnDAndE(Story story, DiskImage backup) {

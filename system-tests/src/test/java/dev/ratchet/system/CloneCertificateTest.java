@@ -3,11 +3,17 @@ package dev.ratchet.system;
 import static dev.ratchet.system.Cluster.eventually;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.ratchet.admin.certificate.Issuer;
+import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.lab.LabServer;
+import dev.ratchet.peer.trust.Keyring;
+import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -60,6 +66,17 @@ final class CloneCertificateTest {
     eventually(() -> assertThat(readiness()).isEqualTo("ready\n"));
     signIn().ok();
     cluster.awaitLog("s2", "signed a certificate for " + HOST + ", ", "localhost");
+
+    // The name stays listed, but no longer leads to a server.
+    stopClone();
+    Path credentials = cluster.lab().credentials();
+    Keyring secret = Credentials.load(credentials);
+    var request = new Issuer.Request(HOST, Files.readString(credentials.resolve("ldap.crt")));
+    AdminClient client = new AdminClient(() -> secret, Duration.ofMinutes(1));
+    String signer = cluster.lab().server("s2").consoleUrl();
+    assertThatIOException()
+        .isThrownBy(() -> client.post(signer, "certificate", request, Issuer.Issued.class))
+        .withMessageContaining("reaches no server");
   }
 
   @Test

@@ -2,7 +2,6 @@ package dev.ratchet.admin.certificate;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.ldap.tls.PemFiles;
@@ -10,7 +9,7 @@ import dev.ratchet.peer.trust.CertificateNames;
 import dev.ratchet.peer.trust.ClientAuthority;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.platform.Wording;
-import dev.ratchet.server.config.Config;
+import dev.ratchet.server.Server;
 import dev.ratchet.server.config.Setting;
 import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
@@ -22,7 +21,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Signs certificates for the cluster's servers, on one that has {@code certificate-authority}. */
-public record Issuer(Config config, Replicas replicas) {
+public record Issuer(Server server, Replicas replicas) {
   private static final System.Logger LOG = System.getLogger(ServerLog.EVENTS);
 
   /** A server's host, and the certificate that it shows now, as PEM. */
@@ -33,17 +32,17 @@ public record Issuer(Config config, Replicas replicas) {
 
   /** It names only a listed server's host, and what this authority has signed before. */
   public Issued issue(Request request) throws IOException {
-    Path directory = config.path(Setting.CERTIFICATE_AUTHORITY).orElse(null);
+    Path directory = server.config().path(Setting.CERTIFICATE_AUTHORITY).orElse(null);
     if (directory == null) {
       return new Issued("");
     }
     ClientAuthority authority =
         Credentials.loadAuthority(directory)
             .orElseThrow(() -> new IOException(directory + " holds no signing key"));
+    // Any holder of the cluster secret can have a name listed, but cannot make it lead to a server.
     if (replicas.members().stream()
-        .map(Member::host)
-        .noneMatch(host -> host.equals(request.host()))) {
-      throw new HttpRefusal(403, "the cluster has no server on that host");
+        .noneMatch(each -> each.host().equals(request.host()) && server.reaches(each.address()))) {
+      throw new HttpRefusal(403, "the signer reaches no server of the cluster on that host");
     }
     List<String> names =
         Stream.concat(Stream.of(request.host()), signedNames(request, authority).stream())

@@ -70,12 +70,14 @@ public final class RestoreCommand implements Callable<Integer> {
         backup.extractTo(partial);
         // Before 0.4.0, a server backed up its damage too.
         Verification.ofStore(DataDirectory.entriesOf(DataDirectory.stateIn(partial)));
+        Config server =
+            (whole || data == null) && Files.exists(config) ? Config.load(config) : null;
+        FoundingTicket ticket =
+            FoundingTicket.issue(data == null ? server : null, System.err::println);
         if (whole) {
-          Config server = Files.exists(config) ? Config.load(config) : null;
-          Restoration.beginEpoch(
-              partial,
-              server,
-              FoundingTicket.issue(data == null ? server : null, System.err::println));
+          Restoration.beginEpoch(partial, server, ticket);
+        } else {
+          ticket.putIn(DataDirectory.stateIn(partial));
         }
         Path state = DataDirectory.stateIn(partial);
         Files.setPosixFilePermissions(state, PosixFilePermissions.fromString("rwx------"));

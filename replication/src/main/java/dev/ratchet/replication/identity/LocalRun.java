@@ -66,7 +66,11 @@ public final class LocalRun {
     identity = stored;
     lifecycle = new Lifecycle(found.isPresent());
     if (Suspicion.atStart(disk, settings, host, token) instanceof Suspicion suspicion) {
+      boolean restored = disk.isRestored() && suspicion.trust() == Trust.REPLACED;
       reidentify(suspicion.reason(), suspicion.trust());
+      if (restored) {
+        host.spendTicket();
+      }
     } else if (stored.address().isEmpty()) {
       reidentify("it founded the directory", Trust.SOUND);
     } else if (!Arrays.equals(stored.token(), token)) {

@@ -4,6 +4,7 @@ import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Host;
 import dev.ratchet.replication.port.Remains;
 import dev.ratchet.replication.port.Settings;
+import dev.ratchet.replication.port.Ticket;
 import dev.ratchet.replication.record.Identity;
 import dev.ratchet.replication.record.Trust;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,11 @@ public record Suspicion(Trust trust, String reason) {
         case VOID -> stored.address().isEmpty() ? reverted(SET_UP_IMAGE) : found;
       };
     }
-    return found != null && disk.isRestored() && !found.reason.equals(NEW_TOKEN)
+    // The operator knew a backup's date when restoring it, but not at a revert to that moment.
+    return found != null
+            && disk.isRestored()
+            && !found.reason.equals(NEW_TOKEN)
+            && host.takeTicket() != Ticket.VOID
         ? replaced(found.reason)
         : found;
   }

@@ -14,7 +14,7 @@ import dev.ratchet.replication.record.Control.Departure;
 import dev.ratchet.replication.record.Control.Epoch;
 import dev.ratchet.replication.record.Identity;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -34,20 +34,32 @@ public final class WholeRestore {
 
   private WholeRestore() {}
 
+  /** For a host that knows no more than the backup does. */
+  public static void begin(
+      Disk disk, boolean readmitAll, int poolCount, long timeMillis, RandomGenerator random) {
+    begin(disk, readmitAll, new BitSet(), poolCount, timeMillis, random);
+  }
+
   /**
    * The caller syncs the journal, before any server may find the disk.
    *
    * @param readmitAll whether the backup's removed servers may join again
+   * @param used pools that are known from elsewhere than the backup to have been in use
    */
   public static void begin(
-      Disk disk, boolean readmitAll, int poolCount, long timeMillis, RandomGenerator random) {
-    begin(disk, readmitAll, poolCount, timeMillis, random, () -> anyRun(random));
+      Disk disk,
+      boolean readmitAll,
+      BitSet used,
+      int poolCount,
+      long timeMillis,
+      RandomGenerator random) {
+    begin(disk, readmitAll, used, poolCount, timeMillis, random, () -> anyRun(random));
   }
 
   /** The same, for a copy that becomes that new cluster. */
   public static void beginFork(
       Disk disk, UUID cluster, int poolCount, long timeMillis, RandomGenerator random) {
-    begin(disk, true, poolCount, timeMillis, random, () -> originOfFork(cluster));
+    begin(disk, true, new BitSet(), poolCount, timeMillis, random, () -> originOfFork(cluster));
   }
 
   /** Every vector of a cluster that began as a fork has the origin that its ID gives. */
@@ -62,6 +74,7 @@ public final class WholeRestore {
   private static void begin(
       Disk disk,
       boolean readmitAll,
+      BitSet used,
       int poolCount,
       long timeMillis,
       RandomGenerator random,
@@ -73,10 +86,7 @@ public final class WholeRestore {
             : List.of();
     // Safety rules: one-epoch, restore-skips-pools.
     long number = ledger.epoch() + 1 + (random.nextLong() >>> (Long.SIZE - RANDOM_BITS));
-    List<Integer> skipped =
-        Arrays.stream(ledger.claims().firstFree(SKIPPED_POOLS, PoolRange.all(poolCount)))
-            .boxed()
-            .toList();
+    List<Integer> skipped = toSkip(ledger.claims(), used, poolCount);
     // The window moves at random, or two restores of one backup would share it.
     Epoch epoch = new Epoch(number, skipped, random.nextInt(poolCount));
     // The epoch goes last, since it forgets the servers that are let back.
@@ -86,6 +96,18 @@ public final class WholeRestore {
             .toList();
     append(disk, ledger, records, timeMillis, origin.get());
     disk.saveIdentity(Identity.founding());
+  }
+
+  private static List<Integer> toSkip(Claims backup, BitSet used, int poolCount) {
+    List<PoolRange> ranges = PoolRange.all(poolCount);
+    BitSet known = backup.takenAndNext(0, ranges);
+    BitSet skipped = backup.takenAndNext(SKIPPED_POOLS, ranges);
+    // Each restore of one backup adds to those, and dozens must not leave it without numbers.
+    if (used.stream().filter(pool -> !known.get(pool)).count() <= poolCount / 2) {
+      skipped.or(used);
+    }
+    skipped.andNot(known);
+    return skipped.stream().boxed().toList();
   }
 
   /**

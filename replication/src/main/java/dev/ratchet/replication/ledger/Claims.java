@@ -66,6 +66,13 @@ public final class Claims {
         claimed.nextClearBit(from), pool -> pool < until, pool -> claimed.nextClearBit(pool + 1));
   }
 
+  /** Those that are claimed or skipped, and the next so many free ones. */
+  public BitSet takenAndNext(int next, List<PoolRange> ranges) {
+    BitSet pools = (BitSet) claimed.clone();
+    IntStream.of(firstFree(next, ranges)).forEach(pools::set);
+    return pools;
+  }
+
   /** How many pools have ever been claimed, apart from those that a restore skipped. */
   public int count() {
     return count;

@@ -1,5 +1,6 @@
 package dev.ratchet.replication.link;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Roster;
@@ -7,8 +8,11 @@ import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Dismissal;
 import dev.ratchet.replication.record.Epochs;
 import dev.ratchet.replication.wire.Message.Hello;
+import dev.ratchet.replication.wire.Message.Readmitted;
 import dev.ratchet.replication.wire.Message.Removed;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,7 @@ public final class Membership {
   private final Ledger ledger;
   private final Roster roster;
   private final Set<String> reported = new HashSet<>();
+  private final Map<String, Long> readmitted = new HashMap<>();
   private @Nullable Hello laterEpoch;
   private long laterEpochUntil;
   private long removedVersion;
@@ -47,7 +52,7 @@ public final class Membership {
           Notice.OPERATOR,
           "not replicating with "
               + hello.address()
-              + (roster.isDeclaredGone(hello.address())
+              + (isRemoved(hello)
                   ? ", which an operator removed"
                   : ": the whole directory was restored, and only one of the two holds that restore"));
     }
@@ -142,8 +147,17 @@ public final class Membership {
    */
   boolean admits(Hello hello) {
     // Safety rules: one-epoch, removed-stays-out.
-    return !roster.isDeclaredGone(hello.address())
-        && (hello.empty() || hello.epoch().number() == ownEpoch());
+    return !isRemoved(hello) && (hello.empty() || hello.epoch().number() == ownEpoch());
+  }
+
+  private boolean isRemoved(Hello hello) {
+    return roster.isDeclaredGone(hello.address())
+        && readmitted.getOrDefault(hello.address(), 0L) <= roster.version(hello.address());
+  }
+
+  /** The sender may be the only one left from which this server can fetch that readmission. */
+  public void received(Readmitted back) {
+    readmitted.merge(back.address(), back.version(), Math::max);
   }
 
   private long ownEpoch() {
@@ -154,13 +168,11 @@ public final class Membership {
 
   /** What tells a server that is not admitted why. Another epoch shows in the greeting itself. */
   @Nullable Removed removalOf(Hello hello) {
-    return roster.isDeclaredGone(hello.address())
-        ? new Removed(roster.version(hello.address()))
-        : null;
+    return isRemoved(hello) ? new Removed(roster.version(hello.address())) : null;
   }
 
-  /** A peer that has not yet heard of a readmission names an older version, and is ignored. */
-  public void received(Removed removed) {
+  /** A peer that has not yet heard of a readmission names an older version, and is told so. */
+  public void received(Peer peer, Removed removed) {
     if (removed.version() >= roster.version(self.address())) {
       removedVersion = removed.version();
       removedUntil = self.now() + self.timing().links().hearsay();
@@ -171,6 +183,8 @@ public final class Membership {
       if (!self.identity().suspect() || (news && self.isOpen())) {
         self.suspect("an operator declared it gone");
       }
+    } else if (ledger.format() >= Format.FIFTH && !roster.isDeclaredGone(self.address())) {
+      peer.send(new Readmitted(self.address(), roster.version(self.address())));
     }
   }
 

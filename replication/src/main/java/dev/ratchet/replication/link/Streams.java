@@ -97,7 +97,8 @@ public final class Streams {
       case Trimmed trimmed -> peer.inbound().received(trimmed);
       case Ask ask -> peer.questions().received(ask);
       case Reply reply -> peer.questions().received(reply);
-      case Removed removed -> peers.membership().received(removed);
+      case Removed removed -> peers.membership().received(peer, removed);
+      case Message.Readmitted back -> peers.membership().received(back);
       case Rejection rejection ->
           self.note(Notice.ALARM, peer.address() + " rejects this server: " + rejection.reason());
       case Compare _ -> peer.send(new Heads(headsFor(peer)));

@@ -1,8 +1,9 @@
 package dev.ratchet.replication.port;
 
 /**
- * What a machine knows of the ticket on a cluster's first disk. Every snapshot of that disk has the
- * same ticket, and only one may found the cluster with it.
+ * What a machine knows of the ticket on a cluster's first disk, or on a restored one. Every
+ * snapshot of that disk has the same ticket, and only one may found the cluster or count as
+ * restored with it.
  */
 public enum Ticket {
   /** Nothing shows that an earlier start has taken it. */

@@ -99,6 +99,9 @@ public sealed interface Message {
   /** Answers the hello of a server that an operator removed, with the version of that departure. */
   record Removed(long version) implements Message {}
 
+  /** Answers that, with the later version that the sender has had since. It needs format 5. */
+  record Readmitted(String address, long version) implements Message {}
+
   /** Asks the receiver to keep pulling, as a witness or as a neighbour, or to stop. */
   record Want(Duty duty, TreeRole role) implements Message {}
 

@@ -186,6 +186,7 @@ public final class MessageCodec {
       case SeedAsk m -> out.unsignedByte(13).flag(m.wanted());
       case Nearby m -> out.unsignedByte(15).texts(m.addresses());
       case Rejection m -> out.unsignedByte(18).text(m.reason());
+      case Message.Readmitted m -> out.unsignedByte(171).text(m.address()).varLong(m.version());
       case Removed m -> out.unsignedByte(31).varLong(m.version());
       case Gap m -> m.origin().write(out.unsignedByte(30));
       case Message.Bulletins m ->
@@ -272,6 +273,7 @@ public final class MessageCodec {
       case 26 -> new Refreshed(in.varLong(), in.varLong());
       case 27 -> new ListAsk(in.varLong());
       case 28 -> new ListHeld(in.varLong(), in.list(Stamp::read));
+      case 171 -> new Message.Readmitted(in.text(), in.varLong());
       case 31 -> new Removed(in.varLong());
       case 30 -> new Gap(RunId.read(in));
       case 180 -> new OwnerAsk(in.varLong(), in.flag());

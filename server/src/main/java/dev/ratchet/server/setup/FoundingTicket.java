@@ -3,6 +3,7 @@ package dev.ratchet.server.setup;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
+import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.FileDisk;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
@@ -22,9 +23,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The right to found a cluster once. It lies on the first disk, and names the machine and its
- * generation. Its use is noted outside the data directory, where a revert of that does not undo it.
- * A note holds the address that has taken the ticket, and is emptied when the ticket is spent.
+ * The right to found a cluster, or to count as freshly restored, once. It lies on the disk, and
+ * names the machine and its generation. Its use is noted outside the data directory, where a revert
+ * of that does not undo it. A note holds the address that has taken the ticket, and is emptied when
+ * the ticket is spent.
  *
  * @param address of the first server, or empty if the command did not know it
  */
@@ -43,10 +45,19 @@ public record FoundingTicket(UUID id, String address, Readings machine) {
   }
 
   void putOn(FileDisk disk) throws IOException {
+    disk.saveTicket(encode());
+  }
+
+  /** For an unpacked backup. */
+  public void putIn(Path state) throws IOException {
+    DataDirectory.putTicket(state, encode());
+  }
+
+  private byte[] encode() {
     ByteWriter out = new ByteWriter();
     Uuids.write(id, out);
     machine.write(out.text(address));
-    disk.saveTicket(out.toArray());
+    return out.toArray();
   }
 
   private static Optional<FoundingTicket> on(FileDisk disk) throws IOException {

@@ -13,6 +13,7 @@ import dev.ratchet.server.config.Config;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,11 +36,15 @@ public final class Restoration {
     begin(
         data,
         disk -> {
+          BitSet used = new BitSet();
           if (server != null) {
             requireNoneServing(Ledger.open(disk), server);
+            UUID cluster = Credentials.load(server.credentials()).clusterId();
+            used = new UsedPools(server.credentials(), cluster).read();
           }
           ticket.putOn(disk);
-          WholeRestore.begin(disk, false, POOLS, System.currentTimeMillis(), new SecureRandom());
+          WholeRestore.begin(
+              disk, false, used, POOLS, System.currentTimeMillis(), new SecureRandom());
         });
   }
 

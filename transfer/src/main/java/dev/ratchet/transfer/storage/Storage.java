@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -58,6 +59,19 @@ public final class Storage {
   public static Storage substitute(
       DataDirectory data, DamagedData damaged, JournalListener listener) throws IOException {
     return new Storage(data, data.substitute(damaged.state(), listener), null, damaged, listener);
+  }
+
+  /**
+   * Call it before {@link #open}. Files that were brought here have another server's dates of
+   * arrival, so all their changes must count as new, like those of a fetched copy.
+   */
+  public static void dateIfBroughtIn(DataDirectory data, String address) throws IOException {
+    try (Folder folder = data.current()) {
+      Path entries = DataDirectory.entriesOf(folder);
+      if (Directory.exists(entries) && DataDirectory.isBroughtIn(folder, address)) {
+        Directory.markReplacement(entries, 0, Instant.now());
+      }
+    }
   }
 
   /**
