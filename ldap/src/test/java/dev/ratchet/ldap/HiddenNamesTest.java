@@ -11,8 +11,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModifyRequest;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchScope;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,29 @@ class HiddenNamesTest extends OneClinic {
           ResultCode.INSUFFICIENT_ACCESS_RIGHTS,
           () -> clerk.add("dn: cn=new," + BASE, "objectClass: groupOfNames", "member: " + name));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"member", "seeAlso"})
+  void aReplaceMeetsTheValuesThatWereAddedWhileItWaited(String attribute) throws Exception {
+    String group = "cn=racing " + attribute + "," + BASE;
+    admin.add(
+        "dn: " + group, "objectClass: groupOfNames", "member: " + user(3), "seeAlso: " + user(3));
+    int submitted = clinic.replica.submitted.get();
+    clinic.replica.writeGate.acquire();
+    var add =
+        admin.asyncModify(
+            new ModifyRequest(group, new Modification(ADD, attribute, HIDDEN, user(4))), null);
+    Expect.eventually(() -> clinic.replica.submitted.get() > submitted);
+    var replace =
+        clerk.asyncModify(
+            new ModifyRequest(group, new Modification(REPLACE, attribute, user(3))), null);
+    Expect.eventually(() -> clinic.replica.submitted.get() > submitted + 1);
+    clinic.replica.writeGate.release();
+
+    assertThat(List.of(add.get().getResultCode(), replace.get().getResultCode()))
+        .containsOnly(ResultCode.SUCCESS);
+    assertThat(values(admin, group, attribute)).containsExactlyInAnyOrder(user(3), HIDDEN);
   }
 
   @Test

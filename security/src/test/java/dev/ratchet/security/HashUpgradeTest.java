@@ -46,6 +46,14 @@ class HashUpgradeTest extends TwoServers {
   }
 
   @Test
+  void itOvertakesNoChangeThatWaits() throws Exception {
+    pass(5000);
+    upgrade(BOB);
+
+    assertThat(savesAfterWaiting(1000, set(BOB, "userPassword", hash("new")))).isTrue();
+  }
+
+  @Test
   void anEarlierResetInAnotherSiteWins() throws Exception {
     other.save(modify(BOB, "replace: userPassword|userPassword: " + hash("new")));
     pass(60_000);

@@ -6,6 +6,7 @@ import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
 import static dev.ratchet.directory.write.fixture.WritableStore.hash;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.security.policy.Caller;
@@ -92,6 +93,15 @@ class ServiceKeysTest extends TwoServers {
     assertThat(server.values(BOB, NT)).isEqualTo(stays ? List.of(HASH) : List.of());
     server.save(set(BOB, "userPassword", hash("next")));
     assertThat(server.values(BOB, NT)).isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatHasWaitedInAPipeline() {
+    pass(5000);
+    server.save(person("uid=new,o=h") + "|objectClass: extensibleObject");
+    assertThat(savesAfterWaiting(2000, set("uid=new,o=h", NT, HASH))).isTrue();
+    server.save(set("uid=new,o=h", "userPassword", hash("clientPass")));
+    assertThat(server.values("uid=new,o=h", NT)).containsExactly(HASH);
   }
 
   @ParameterizedTest

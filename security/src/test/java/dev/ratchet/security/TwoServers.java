@@ -6,6 +6,7 @@ import com.unboundid.ldif.LDIFReader;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Caller;
 import java.nio.file.Path;
@@ -66,6 +67,12 @@ abstract class TwoServers {
             role,
             member,
             String.join("", Stream.of(scopes).map(dn -> "|ratchetScope: " + dn).toList()));
+  }
+
+  /** Makes a write of the administrator's that arrived so long ago. */
+  boolean savesAfterWaiting(long millis, String ldif) {
+    WriteOptions waited = WriteOptions.NONE.forRequester(WritableStore.waited(millis));
+    return server.start(server.admin, ldif, waited).join().saved();
   }
 
   static String policy(String settings) {

@@ -50,6 +50,11 @@ public interface WriteGuard {
     return EntryId.NONE;
   }
 
+  /** Whether {@link #amend} looks at the entry's members, which must then be shown. */
+  default boolean readsMembers() {
+    return false;
+  }
+
   /** The types of which the write may give its entry no value that another entry has. */
   default Set<AttributeType> uniqueTypes() {
     return Set.of();

@@ -136,7 +136,7 @@ final class Attempt implements Write {
       return regrouped
           || target.derived().stream().anyMatch(attr -> MemberKind.of(attr.name()) != null);
     }
-    return (regrouped && job.assertion() != null)
+    return (regrouped && (job.assertion() != null || job.guard().readsMembers()))
         || PostRead.listsMembers(job.options(), target, regrouped);
   }
 

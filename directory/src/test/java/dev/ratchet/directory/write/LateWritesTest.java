@@ -9,6 +9,7 @@ import static dev.ratchet.directory.write.fixture.WritableStore.delete;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static dev.ratchet.directory.write.fixture.WritableStore.rename;
+import static dev.ratchet.directory.write.fixture.WritableStore.waited;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -607,18 +608,6 @@ class LateWritesTest {
 
   private ResultCode afterWaiting(long millis, String ldif) {
     return here.start(ldif, WriteOptions.NONE.forRequester(waited(millis))).join().code();
-  }
-
-  private static Requester waited(long millis) {
-    return new Requester() {
-      @Override
-      public void requireWaiting() {}
-
-      @Override
-      public long waitedMillis() {
-        return millis;
-      }
-    };
   }
 
   private Requester patient() {

@@ -3,7 +3,6 @@ package dev.ratchet.ldap.connection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
-import com.unboundid.ldap.sdk.ModificationType;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.dynamic.DynamicGroup;
@@ -51,9 +50,6 @@ final class Footprint {
 
   /** Whether it may change who is in a group, and so any account's password policy. */
   private boolean regroups;
-
-  /** Whether it ends all names in an attribute, of which it must look up the hidden ones. */
-  private boolean replacesNames;
 
   private Footprint(Dn from, Dn to, boolean changesNames) {
     this.from = from;
@@ -131,11 +127,7 @@ final class Footprint {
    * write is checked against the modifies before it, but looks up names and passwords as shown.
    */
   boolean mayFollowStampOf(Footprint earlier) {
-    return !earlier.changesNames
-        && !earlier.writesPassword
-        && !writesPassword
-        && !replacesNames
-        && !from.isRoot();
+    return !earlier.changesNames && !earlier.writesPassword && !writesPassword && !from.isRoot();
   }
 
   /** Whether it may have a {@link UniqueFootprint}. */
@@ -163,9 +155,8 @@ final class Footprint {
         return EVERYTHING;
       }
       BerReader attribute = list.enter(Tag.SEQUENCE);
-      long kind = ModificationType.ADD_INT_VALUE;
       if (!changesNames) {
-        kind = attribute.integer(Tag.ENUMERATED);
+        attribute.integer(Tag.ENUMERATED);
         attribute = attribute.enter(Tag.SEQUENCE);
       }
       AttributeType type = schema.attr(attribute.text(Tag.OCTETS)).type();
@@ -177,9 +168,7 @@ final class Footprint {
       writesPassword |= type.isPassword();
       regroups |= MemberKind.of(type.name()) != null || type.equals(DynamicGroup.URL.type());
       if (type.holdsNames()) {
-        BerReader values = attribute.enter(Tag.SET);
-        replacesNames |= kind == ModificationType.REPLACE_INT_VALUE || !values.hasMore();
-        mention(MemberKind.of(type.name()), values);
+        mention(MemberKind.of(type.name()), attribute.enter(Tag.SET));
       }
     }
     return this;

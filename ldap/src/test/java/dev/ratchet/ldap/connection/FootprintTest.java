@@ -20,8 +20,6 @@ class FootprintTest {
           true;  cn=g; replace: member|member: cn=other; uid=a; replace: userPassword|userPassword: x
           true;  uid=a; replace: userPassword|userPassword: x; cn=g; add: member|member: uid=a
           true;  uid=a; replace: unicodePwd|unicodePwd: x; uid=a; delete: unicodePwd|unicodePwd: x
-          true;  cn=g; add: member|member: uid=a;       cn=g;  replace: member|member: uid=b
-          true;  cn=g; add: seeAlso|seeAlso: uid=a;     cn=g;  delete: seeAlso
           false; cn=g; add: member|member: uid=a;       cn=g;  add: member|member: uid=b
           false; cn=g; add: member|member: uid=a;       uid=a; replace: title|title: x
           """)

@@ -6,7 +6,6 @@ import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.schema.Attr;
@@ -52,20 +51,19 @@ record HiddenNames(ReadAccess access, Directory directory) {
   }
 
   /**
-   * The modify, with each replace and each delete of a whole attribute narrowed to the values that
+   * The mods, with each replace and each delete of a whole attribute narrowed to the values that
    * the caller sees. It names those one by one, so it cannot undo a concurrent edit of the others.
    */
-  ParsedWrite sparingHidden(ParsedWrite.Modify modify, Entry target) throws Refusal {
+  List<Mod> sparingHidden(List<Mod> given, Entry target) throws Refusal {
     List<Mod> mods = new ArrayList<>();
-    for (Mod mod : modify.mods()) {
+    for (Mod mod : given) {
       Attr attr = mod.attr();
       if (!canBeIn(attr)) {
         mods.add(mod);
         continue;
       }
       requireShown(mod);
-      boolean whole = mod.kind() == Mod.Kind.REPLACE || mod.values().isEmpty();
-      List<byte[]> held = whole ? ModifiedValues.after(target, attr, mods) : List.of();
+      List<byte[]> held = endsAll(mod) ? ModifiedValues.after(target, attr, mods) : List.of();
       List<byte[]> shown = shown(held);
       if (shown.size() == held.size() || (attr.type().singleValued() && !mod.values().isEmpty())) {
         mods.add(mod);
@@ -76,7 +74,11 @@ record HiddenNames(ReadAccess access, Directory directory) {
         addDifference(Mod.Kind.DELETE, attr, shown, mod.values(), mods);
       }
     }
-    return new ParsedWrite.Modify(modify.dn(), mods);
+    return mods;
+  }
+
+  static boolean endsAll(Mod mod) {
+    return mod.kind() == Mod.Kind.REPLACE || mod.values().isEmpty();
   }
 
   void requireShown(Mod mod) throws Refusal {

@@ -207,15 +207,19 @@ public final class WriteAccess implements WriteGuard {
       throw denied(
           "only an administrator can change the members of a read rule's, a milder policy's or a read-only server's group");
     }
-    requireNoGuardedSignIn(
-        target,
-        update instanceof ParsedWrite.Modify modify && mayNameHidden(modify)
-            ? reading.hiddenNames().sparingHidden(modify, target).mods()
-            : edits);
+    requireNoGuardedSignIn(target, modifies ? sparingHidden(target, edits) : edits);
   }
 
-  private boolean mayNameHidden(ParsedWrite.Modify modify) {
-    return modify.mods().stream().anyMatch(mod -> reading.hidesNamesIn(mod.attr()));
+  private List<Mod> sparingHidden(Entry target, List<Mod> mods) throws Refusal {
+    return mods.stream().anyMatch(mod -> reading.hidesNamesIn(mod.attr()))
+        ? reading.hiddenNames().sparingHidden(mods, target)
+        : mods;
+  }
+
+  @Override
+  public boolean readsMembers() {
+    return update.mods().stream()
+        .anyMatch(mod -> HiddenNames.endsAll(mod) && reading.hidesNamesIn(mod.attr()));
   }
 
   private void requireNoGuardedSignIn(@Nullable Entry target, List<Mod> edits) throws Refusal {
@@ -266,7 +270,9 @@ public final class WriteAccess implements WriteGuard {
     List<Mod> mods =
         configuration.keepingIdleTime(
             current,
-            copies ? given : effects(current, followingUpgrade(current, given)),
+            copies
+                ? given
+                : effects(current, followingUpgrade(current, sparingHidden(current, given))),
             clock.millis());
     PasswordEffect passwords =
         mods.stream().anyMatch(PasswordWrites::isPassword)
@@ -326,11 +332,6 @@ public final class WriteAccess implements WriteGuard {
           add.dn(),
           LockEdits.complete(null, effects(null, add.mods()), configuration),
           add.original());
-    } else if (update instanceof ParsedWrite.Modify modify
-        && mayNameHidden(modify)
-        && directory.get(modify.dn()) instanceof Entry target) {
-      allow(target);
-      return reading.hiddenNames().sparingHidden(modify, target);
     }
     return update;
   }

@@ -3,6 +3,8 @@ package dev.ratchet.security.signin;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.Format;
@@ -65,8 +67,9 @@ public final class HashUpgrades {
       pace.count(System.nanoTime());
       var _ =
           pool.hashInSpareTime(HashTurn.local("upgrade", turn.name()), password)
-              .thenCompose(
-                  hash -> new Upgrade(account, stored).submit(writer, mods(account, stored, hash)))
+              .thenCompose(hash ->
+                  new Upgrade(account, stored)
+                      .submit(writer, mods(account, stored, hash), asOldAsPassword(account)))
               .whenComplete((saved, failure) -> {
                 if (failure == null && saved) {
                   busy.set(false);
@@ -77,6 +80,24 @@ public final class HashUpgrades {
                 }
               });
     }
+  }
+
+  /** With the password's own date, it overtakes no write that the password would not. */
+  private WriteOptions asOldAsPassword(Entry account) {
+    long setAt =
+        account.state().attribute(PASSWORD) instanceof AttributeState.Whole whole
+            ? whole.stamp().timeMillis()
+            : 0;
+    return WriteOptions.NONE.forRequester(
+        new Requester() {
+          @Override
+          public void requireWaiting() {}
+
+          @Override
+          public long waitedMillis() {
+            return Math.max(0, replica.timeMillis() - setAt);
+          }
+        });
   }
 
   private static List<Mod> mods(Entry account, byte[] stored, byte[] hash) {

@@ -34,8 +34,12 @@ class OwnWrite implements WriteGuard {
 
   /** Completes with whether it was saved. */
   final CompletableFuture<Boolean> submit(Writer writer, List<Mod> mods) {
+    return submit(writer, mods, WriteOptions.NONE);
+  }
+
+  final CompletableFuture<Boolean> submit(Writer writer, List<Mod> mods, WriteOptions options) {
     return writer
-        .write(new ParsedWrite.Modify(dn, mods), WriteOptions.NONE, this)
+        .write(new ParsedWrite.Modify(dn, mods), options, this)
         .thenApply(WriteResult::saved);
   }
 

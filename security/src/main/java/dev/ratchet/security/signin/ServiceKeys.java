@@ -6,6 +6,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
@@ -122,8 +124,10 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
     boolean hasSentAhead(String attribute, long now) {
       return current != null
           && !held(attribute).isEmpty()
-          && current.version(attribute) > Account.passwordVersion(current)
-          && now - current.version(attribute)
+          && current.state().attribute(schema.attr(attribute).name())
+              instanceof AttributeState.Whole key
+          && cameAfterPassword(key.stamp(), current)
+          && now - key.stamp().timeMillis()
               < Math.clamp(
                   (now - Account.passwordVersion(current)) / 2, TOGETHER_MILLIS, MOST_AHEAD_MILLIS)
           && given.stream()
@@ -131,6 +135,15 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
               .reduce((_, last) -> last)
               .filter(last -> last.kind() != Mod.Kind.DELETE && !last.values().isEmpty())
               .isPresent();
+    }
+
+    /** The writes of a pipeline may all have the version of their arrival. */
+    private static boolean cameAfterPassword(Stamp key, Entry account) {
+      return key.version() > Account.passwordVersion(account)
+          || (account.state().attribute(Types.USER_PASSWORD.name())
+                  instanceof AttributeState.Whole password
+              && key.origin().equals(password.stamp().origin())
+              && key.originUsn() > password.stamp().originUsn());
     }
 
     @Nullable KerberosRealm realm() {
