@@ -1,5 +1,7 @@
 package dev.ratchet.model;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +19,12 @@ public record LayerHead(List<Span> spans, List<Change> controls) {
    * The first byte of a control record that a run repeats every few seconds. Its last one will do.
    */
   public static final int PRESENCE = 10;
+
+  /**
+   * The first byte of a control record that announces a change, whose stamp follows. The change
+   * makes it needless.
+   */
+  public static final int INTENT = 183;
 
   public static final LayerHead EMPTY = new LayerHead(List.of(), List.of());
 
@@ -55,6 +63,9 @@ public record LayerHead(List<Span> spans, List<Change> controls) {
     private final Map<Stamp, Change> controls = new LinkedHashMap<>();
     private final Map<RunId, Stamp> presences = new HashMap<>();
 
+    /** By the origin of the changes that they announce, which have their intents' USNs. */
+    private final Map<RunId, Deque<Stamp>> intents = new HashMap<>();
+
     public void add(Change change) {
       add(
           new Span(
@@ -71,6 +82,12 @@ public record LayerHead(List<Span> spans, List<Change> controls) {
 
     private void addControl(Change control) {
       controls.putIfAbsent(control.stamp(), control);
+      ByteReader record = new ByteReader(control.payload());
+      if (record.hasMore() && record.unsignedByte() == INTENT) {
+        RunId origin = Stamp.read(record).origin();
+        intents.computeIfAbsent(origin, _ -> new ArrayDeque<>()).add(control.stamp());
+        dropEnactedIntents(origin);
+      }
       if (control.payload().length > 0 && control.payload()[0] == PRESENCE) {
         Stamp stamp = control.stamp();
         Stamp other = presences.put(control.origin(), stamp);
@@ -89,6 +106,15 @@ public record LayerHead(List<Span> spans, List<Change> controls) {
         spans.put(later.origin, earlier.join(later));
       } else {
         spans.putLast(later.origin, earlier == null ? later : earlier.join(later));
+      }
+      dropEnactedIntents(later.origin);
+    }
+
+    private void dropEnactedIntents(RunId origin) {
+      if (intents.get(origin) instanceof Deque<Stamp> open && spans.get(origin) instanceof Span made) {
+        while (!open.isEmpty() && open.element().originUsn() <= made.lastUsn) {
+          controls.remove(open.remove());
+        }
       }
     }
 

@@ -1,5 +1,9 @@
 package dev.ratchet.model;
 
+import java.util.List;
+import java.util.SequencedCollection;
+import java.util.concurrent.CompletableFuture;
+
 /** A client's write on its way through the sequencer. Its methods run on the replica's thread. */
 public interface Write {
   /**
@@ -10,6 +14,9 @@ public interface Write {
 
   /** Called exactly once. A saved write is already visible to reads. */
   void finish(Outcome outcome);
+
+  /** The change that a {@linkplain Draft#defers deferring} draft took is the journal's next. */
+  default void entersJournal(long usn) {}
 
   /** Tells a write that has its stamp what it waits for now. */
   default void enters(RequestStage stage) {}
@@ -40,6 +47,19 @@ public interface Write {
 
     /** Takes a number that no other call on any server ever returns, or {@link #NO_ID}. */
     long takeId();
+
+    /** Whether the change enters the journal only later, if at all, and at another USN. */
+    default boolean defers() {
+      return false;
+    }
+
+    /**
+     * The deferred changes that this one follows, oldest first. The check must take them as made. A
+     * refusal that rests on them names a USN beyond the journal, and so waits for them all.
+     */
+    default SequencedCollection<Change> intended() {
+      return List.of();
+    }
   }
 
   /** What a check decided. */
@@ -57,6 +77,13 @@ public interface Write {
 
     /** Check again once the run has a pool. */
     record NeedsId() implements Verdict {}
+
+    /**
+     * The owner keeps the write for now. No other check says so.
+     *
+     * @param journaled true once its change is the journal's last, or false once its refusal rests on the journal alone
+     */
+    record Deferred(CompletableFuture<Boolean> journaled) implements Verdict {}
   }
 
   /** How a write ended. Only the saved ones and UNKNOWN can have written anything. */

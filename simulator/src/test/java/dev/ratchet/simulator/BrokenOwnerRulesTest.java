@@ -27,10 +27,20 @@ class BrokenOwnerRulesTest extends BrokenRules {
             CUT_OFF,
             new Patch("Tenure", "claims.hasUnresignedRival()", "false")),
         rule(
-            "a conditional write is acknowledged only when most voters show it",
+            "a conditional write is made only when most voters show its intent",
             OneOwner.NAME,
             CUT_OFF,
-            new Patch("OwnedWrites", "stampedUnder.committedUsn() >= usn", "true")),
+            new Patch("IntentQueue", "steps.element().usn <= usn", "true")),
+        rule(
+            "a new owner makes what the last one had committed",
+            OneOwner.NAME,
+            "OwnerHistoriesTest.aWriteThatTheVotersHaveCommittedComesBeforeTheNextOwners",
+            new Patch("IntentQueue", "List.copyOf(log.ledger().intents().open())", "List.of()")),
+        rule(
+            "a succession voids the intents of lower claims",
+            OneOwner.NAME,
+            "OwnerHistoriesTest.aDeposedOwnersLastWriteIsNeverMade",
+            new Patch("Intents", "intent.claim().equals(claim)", "true")),
         rule(
             "only vouched voters count for an owner",
             OneOwner.NAME,

@@ -4,16 +4,18 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static dev.ratchet.simulator.world.SimEdit.Kind.CONDITIONAL;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.Placement;
-import dev.ratchet.simulator.check.OneOrder;
 import dev.ratchet.simulator.check.OneOwner;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.Facts;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.Observer;
 import dev.ratchet.simulator.world.Room;
 import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
@@ -21,6 +23,7 @@ import dev.ratchet.simulator.world.SimSession;
 import dev.ratchet.simulator.world.Violation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -230,7 +233,7 @@ class OwnerHistoriesTest {
     Story story = Story.inSites(9, 3);
     save(story, "A");
     SimRequest write = story.send("A", CONDITIONAL);
-    story.until(() -> write.journaled(story.cluster.world.facts) != null);
+    story.until(write::stamped);
     story.network("ADG BCEFHI");
     story.seconds(7);
 
@@ -410,7 +413,6 @@ class OwnerHistoriesTest {
   @Test
   void conditionalWritesHaveOneOrderAcrossAChangeOfOwners() {
     Story story = inThreeSites();
-    story.cluster.world.watch(new OneOrder());
     save(story, "A");
     story.network("ADG BCEFHI");
 
@@ -419,18 +421,55 @@ class OwnerHistoriesTest {
     save(story, "A");
   }
 
-  /** Expected to fail: see journal/deposed-owners.md. */
   @Test
-  void aDeposedOwnersLastWriteStillHasNoPlaceInThatOrder() {
+  void aDeposedOwnersLastWriteIsNeverMade() {
     Story story = inThreeSites();
-    story.cluster.world.watch(new OneOrder());
     story.network("A BCDEFGHI");
-    sendPastWaits(story, "A");
+    SimRequest last = sendPastWaits(story, "A");
+    story.until(last::stamped);
     assertThat(timeToSave(story, "B")).isLessThan(Long.MAX_VALUE);
 
-    assertThatThrownBy(story::settle)
-        .isInstanceOf(Violation.class)
-        .hasMessageContaining("has no order with");
+    story.settle();
+    story.server("B").retire();
+    save(story, "C");
+    assertThat(last.outcome()).isEqualTo(Outcome.UNKNOWN);
+    assertThat(last.journaled(story.cluster.world.facts)).isNull();
+  }
+
+  @Test
+  void aWriteThatTheVotersHaveCommittedComesBeforeTheNextOwners() {
+    Story story = inThreeSites();
+    Fact write = commitAndCutOff(story);
+    assertThat(timeToSave(story, "B")).isLessThan(10 * SECOND);
+    assertThat(story.server("B").held().get(write.index())).isTrue();
+    story.settle();
+  }
+
+  @Test
+  void andIsMadeThoughNoClientAsksForAnOwner() {
+    Story story = inThreeSites();
+    Fact write = commitAndCutOff(story);
+    story.seconds(1);
+    assertThat(story.server("F").held().get(write.index())).isFalse();
+    story.seconds(15);
+    assertThat(story.server("F").held().get(write.index())).isTrue();
+    story.settle();
+  }
+
+  /** Only A has the change. */
+  private static Fact commitAndCutOff(Story story) {
+    SimRequest last = story.send("A", CONDITIONAL);
+    story.cluster.world.watch(
+        new Observer() {
+          @Override
+          public void created(Machine machine, Fact fact) {
+            if (fact.edit() != null && fact.edit().request() == last.number()) {
+              story.network("A BCDEFGHI");
+            }
+          }
+        });
+    story.until(() -> last.journaled(story.cluster.world.facts) != null);
+    return last.journaled(story.cluster.world.facts);
   }
 
   private static Story inThreeSites() {
@@ -476,7 +515,14 @@ class OwnerHistoriesTest {
   }
 
   private static String owner(Story story, Fact write) {
-    RunId run = write.change().origin();
+    Facts facts = story.cluster.world.facts;
+    RunId run =
+        IntStream.range(0, facts.size())
+            .mapToObj(index -> facts.get(index).change())
+            .filter(change -> change.control() && Control.decode(change.payload()) instanceof Control.Intent intent && intent.change().stamp().equals(write.change().stamp()))
+            .findFirst()
+            .orElseThrow()
+            .origin();
     return Stream.of("A", "B", "C", "D", "E")
         .filter(server -> story.server(server).serving() && story.status(server).run().equals(run))
         .findFirst()

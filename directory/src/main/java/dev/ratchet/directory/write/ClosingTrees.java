@@ -21,7 +21,7 @@ final class ClosingTrees {
   /**
    * @throws StaleException if the ops begin a tree delete whose list must be brought up to date
    */
-  void admit(WriteJob job, List<Op> ops, Tail tail, long basisUsn) throws Refusal {
+  void admit(WriteJob job, List<Op> ops, Unshown unshown) throws Refusal {
     if (!closing.isEmpty()) {
       closing.keySet().removeIf(delete -> delete.result().isDone());
       for (IdRanges tree : closing.values()) {
@@ -31,7 +31,7 @@ final class ClosingTrees {
       }
     }
     if (ops.getFirst() instanceof Op.HideTree hide) {
-      long crossedAtUsn = tail.lastWith(op -> entersOrLeaves(op, hide.entries()), basisUsn);
+      long crossedAtUsn = unshown.lastWith(op -> entersOrLeaves(op, hide.entries()));
       if (crossedAtUsn > 0) {
         closing.put(job, hide.entries());
         throw new StaleException(crossedAtUsn);

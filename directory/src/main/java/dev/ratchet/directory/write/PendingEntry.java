@@ -60,6 +60,18 @@ final class PendingEntry {
         member.value.key(), member, (old, next) -> next.stamp.beats(old.stamp) ? next : old);
   }
 
+  /** A copy with the other's modifications after these. */
+  PendingEntry then(PendingEntry later) {
+    PendingEntry both = new PendingEntry();
+    for (PendingEntry part : List.of(this, later)) {
+      both.modifications.addAll(part.modifications);
+      part.members.values().forEach(both::addMember);
+    }
+    both.lastUsn = later.lastUsn;
+    both.lastMemberUsn = Math.max(lastMemberUsn, later.lastMemberUsn);
+    return both;
+  }
+
   long lastUsn() {
     return lastUsn;
   }

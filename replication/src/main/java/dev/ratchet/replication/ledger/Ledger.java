@@ -49,6 +49,7 @@ public final class Ledger {
   private final SiteMap siteMap = new SiteMap(roster);
   private final Claims claims = new Claims();
   private final OwnerClaims ownerClaims = new OwnerClaims();
+  private final Intents intents = new Intents(vector);
   private final Lineage lineage = new Lineage();
   private final Map<String, Sighting> sightings = new TreeMap<>();
   private final Map<UUID, RunId> presences = new HashMap<>();
@@ -192,6 +193,8 @@ public final class Ledger {
         case Control.OwnerClaim claim ->
             ownerClaims.add(new OwnerClaims.Claim(change.stamp(), claim.address(), false));
         case Control.OwnerResignation resignation -> ownerClaims.resign(resignation.claim());
+        case Control.Succession succession -> intents.add(succession);
+        case Control.Intent intent -> intents.add(intent);
         case Proposal proposal -> electorate.propose(change.stamp(), proposal.voters());
         case Settlement settlement -> electorate.settle(settlement.proposal());
         case Control.ServerList list -> serverLists.put(list, change.stamp());
@@ -210,6 +213,7 @@ public final class Ledger {
     serverLists.clear();
     electorate.clear();
     ownerClaims.clear();
+    intents.clear();
     siteLists.clear();
     sightings.clear();
     claims.skip(next.skippedPools(), next.windowStart());
@@ -339,6 +343,10 @@ public final class Ledger {
     return ownerClaims;
   }
 
+  public Intents intents() {
+    return intents;
+  }
+
   public Lineage lineage() {
     return lineage;
   }
@@ -408,6 +416,9 @@ public final class Ledger {
       out.list(epochs.superseded(), (number, to) -> to.varLong(number));
       out.varLong(agreedUsn).text(agreedFor);
     }
+    if (format >= Format.FIFTH) {
+      intents.write(out);
+    }
     siteLists.write(out);
     summaryBytes = out.size();
     return out.toArray();
@@ -459,6 +470,9 @@ public final class Ledger {
       epochs = new Epochs(epoch(), in.list(ByteReader::varLong));
       agreedUsn = in.varLong();
       agreedFor = in.text();
+    }
+    if (format >= Format.FIFTH) {
+      intents.read(in);
     }
     siteLists.read(in);
   }

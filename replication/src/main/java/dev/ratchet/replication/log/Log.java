@@ -132,6 +132,13 @@ public final class Log {
     return stamp;
   }
 
+  /** Journals the change of a committed intent, unless another owner's copy has come. */
+  public void enact(Change change) {
+    if (change.originUsn() > ledger.vector().head(change.origin())) {
+      add(change);
+    }
+  }
+
   /** Journals a peer's change unless it is held. Returns false if its predecessor is missing. */
   public boolean receive(Change change) {
     // Safety rules: no-gaps, fetch-own-changes.

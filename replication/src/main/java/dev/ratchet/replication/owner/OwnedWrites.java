@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The owner's own writes. Each is checked and stamped only under the lease, and is acknowledged
- * only once it is saved and most voters show it too.
+ * only once it is saved and most voters show it too. From format 5 they must show its intent before
+ * its change is made: see {@link DeferredWrites}.
  */
 final class OwnedWrites {
   /** The write as the sequencer sees it. */
@@ -38,6 +39,11 @@ final class OwnedWrites {
     }
 
     @Override
+    public void entersJournal(long at) {
+      write.entersJournal(at);
+    }
+
+    @Override
     public Verdict check(Draft draft) {
       if (draft.format() < Format.FOURTH) {
         return write.check(draft);
@@ -48,6 +54,10 @@ final class OwnedWrites {
       if (readiness != Readiness.READY) {
         disowned = readiness == Readiness.UNABLE;
         return disowned ? new Verdict.Refuse(0) : new Verdict.TooSoon();
+      }
+      if (tenure != null && tenure.intents() instanceof IntentQueue intents) {
+        Verdict verdict = intents.isFull() ? new Verdict.TooSoon() : write.check(intents.draft(draft));
+        return deferred.take(this, verdict, draft, tenure);
       }
       Verdict verdict = write.check(draft);
       if (verdict instanceof Verdict.Accept && tenure != null) {
@@ -94,10 +104,12 @@ final class OwnedWrites {
   private final LocalRun self;
   private final Candidacy candidacy;
   private final OffSite offSite;
+  private final DeferredWrites deferred;
   private final List<Guarded> uncommitted = new ArrayList<>();
   private int unfinished;
 
-  OwnedWrites(LocalRun self, Candidacy candidacy, OffSite offSite) {
+  OwnedWrites(LocalRun self, Candidacy candidacy, OffSite offSite, DeferredWrites deferred) {
+    this.deferred = deferred;
     this.offSite = offSite;
     this.self = self;
     this.candidacy = candidacy;
@@ -113,6 +125,7 @@ final class OwnedWrites {
   }
 
   void answer() {
+    deferred.answer();
     if (uncommitted.isEmpty()) {
       return;
     }
@@ -128,6 +141,7 @@ final class OwnedWrites {
   }
 
   void abandon() {
+    deferred.abandon();
     uncommitted.forEach(write -> write.end(Outcome.UNKNOWN));
     uncommitted.clear();
   }

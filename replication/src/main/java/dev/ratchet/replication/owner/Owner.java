@@ -1,6 +1,8 @@
 package dev.ratchet.replication.owner;
 
+import dev.ratchet.model.Change;
 import dev.ratchet.model.OwnerRequest;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.Peer;
@@ -16,6 +18,7 @@ import dev.ratchet.replication.wire.Message.OwnerMessage;
 import dev.ratchet.replication.wire.Message.OwnerReply;
 import dev.ratchet.replication.wire.Message.Withdraw;
 import java.util.LinkedHashSet;
+import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -78,6 +81,8 @@ public final class Owner {
   private @Nullable Consumer<Incoming> handler;
   private final Set<Incoming> unanswered = new LinkedHashSet<>();
   private long resignedUsn;
+  private @Nullable Stamp oldestIntent;
+  private long oldestIntentSince;
   private volatile boolean retired = true;
 
   public Owner(LocalRun self, Log log, Applier applier, Peers peers, OffSite offSite) {
@@ -85,7 +90,7 @@ public final class Owner {
     this.log = log;
     this.applier = applier;
     candidacy = new Candidacy(self, log, applier, peers);
-    writes = new OwnedWrites(self, candidacy, offSite);
+    writes = new OwnedWrites(self, candidacy, offSite, new DeferredWrites(self, log, offSite));
     search = new OwnerSearch(self, log.ledger(), peers, candidacy);
     plainWrites = new PlainWrites(self, offSite);
     forwarding = new Forwarding(self, log.ledger(), peers, search, plainWrites);
@@ -172,7 +177,23 @@ public final class Owner {
     }
     search.advance();
     forwarding.advance();
+    settleLeftIntents();
     plainWrites.advance(candidacy.isClaiming(), candidacy.tenure() != null);
+  }
+
+  /** An intent that its owner has left behind must not wait for the next conditional write. */
+  private void settleLeftIntents() {
+    SequencedCollection<Change> open = log.ledger().intents().open();
+    if (open.isEmpty()) {
+      return;
+    }
+    if (!open.getFirst().stamp().equals(oldestIntent)) {
+      oldestIntent = open.getFirst().stamp();
+      oldestIntentSince = self.now();
+    } else if (self.now() - oldestIntentSince > self.timing().owner().poll()
+        && log.ledger().electorate().mayVote(self.address())) {
+      var _ = search.find();
+    }
   }
 
   /** Comes after the sequencer's answers. */

@@ -1,5 +1,6 @@
 package dev.ratchet.replication.owner;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
@@ -42,6 +43,7 @@ final class Tenure {
   private @Nullable Majority poll;
   private long polledAt;
   private @Nullable Ballot commit;
+  private @Nullable IntentQueue intents;
   private long committingUsn;
   private long writtenUsn;
   private long committedUsn;
@@ -86,13 +88,31 @@ final class Tenure {
       actsFrom = self.now() + (claims.hasUnresignedRival() ? self.timing().owner().hold() : 0);
       self.note(Notice.OWNER, "this server now makes the cluster's conditional writes");
     }
-    if (needed && ballot == null) {
+    if (ballot == null && intents == null && usesIntents()) {
+      intents = new IntentQueue(log, claim);
+    }
+    if (intents != null) {
+      wrote(intents.lastUsn());
+    }
+    if (ballot == null && (needed || (intents != null && !intents.isEmpty()))) {
       renewLease();
       commitWrites();
     } else {
       poll = null;
       commit = null;
     }
+    if (intents != null) {
+      intents.committed(committedUsn);
+    }
+  }
+
+  private boolean usesIntents() {
+    return log.ledger().format() >= Format.FIFTH;
+  }
+
+  /** Null until it may write, and while a server may be left that cannot read an intent. */
+  @Nullable IntentQueue intents() {
+    return intents;
   }
 
   private void renewLease() {
@@ -124,6 +144,7 @@ final class Tenure {
   boolean mayWrite() {
     // Safety rule: one-owner.
     return stands()
+        && (intents == null ? !usesIntents() : !intents.inherits())
         && self.reached(actsFrom)
         && self.host().uptimeMillis() < leaseFrom + self.timing().owner().lease();
   }

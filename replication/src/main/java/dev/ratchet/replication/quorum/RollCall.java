@@ -1,6 +1,8 @@
 package dev.ratchet.replication.quorum;
 
+import dev.ratchet.model.Change;
 import dev.ratchet.model.SessionWaiter;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.Peers;
@@ -10,6 +12,7 @@ import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.wire.Message.Proof;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,9 @@ public final class RollCall {
   private final List<SessionWaiter> next = new ArrayList<>();
   private @Nullable Poll poll;
   private long pulledUsn;
+
+  /** The last change that the owner had checked by the end of the poll, until its fate is known. */
+  private @Nullable Stamp intended;
 
   public RollCall(
       LocalRun self, Log log, Applier applier, Peers peers, Function<Roster, List<String>> roll) {
@@ -56,6 +62,13 @@ public final class RollCall {
       poll.ask(missing);
       if (missing.isEmpty()) {
         poll = null;
+        pulledUsn = log.lastUsn();
+        SequencedCollection<Change> open = log.ledger().intents().open();
+        intended = open.isEmpty() ? null : open.getLast().stamp();
+      }
+    } else if (intended instanceof Stamp awaited) {
+      if (log.ledger().intents().open().stream().map(Change::stamp).noneMatch(awaited::equals)) {
+        intended = null;
         pulledUsn = log.lastUsn();
       }
     } else if (!current.isEmpty()) {

@@ -2,6 +2,7 @@ package dev.ratchet.replication.record;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Change;
 import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.NewerFormatException;
 import dev.ratchet.model.Stamp;
@@ -23,6 +24,8 @@ public sealed interface Control
         Control.RuledOut,
         Control.OwnerClaim,
         Control.OwnerResignation,
+        Control.Succession,
+        Control.Intent,
         Control.RoundTrips,
         Control.Upgrade {
 
@@ -42,6 +45,15 @@ public sealed interface Control
 
   /** The run that acted on this claim has stopped for good. */
   record OwnerResignation(Stamp claim) implements Control {}
+
+  /**
+   * An owner takes over these changes of earlier ones, which voids every other intent of a lower
+   * claim. It needs format 5.
+   */
+  record Succession(Stamp claim, List<Change> changes) implements Control {}
+
+  /** A change that enters no journal until most voters have committed this. It needs format 5. */
+  record Intent(Stamp claim, Change change) implements Control {}
 
   /** A possible voter set, named by its change's stamp. */
   record Proposal(List<String> voters) implements Control {}
@@ -146,6 +158,11 @@ public sealed interface Control
       case LayerHead.PRESENCE -> new Presence(Uuids.read(in), in.hasMore() ? in.varLong() : 0);
       case 180 -> new OwnerClaim(in.text());
       case 181 -> new OwnerResignation(Stamp.read(in));
+      case 182 -> new Succession(Stamp.read(in), ChangeCodec.read(in));
+      case LayerHead.INTENT -> {
+        Change change = new Change(Stamp.read(in), in.varLong(), false, in.bytes());
+        yield new Intent(Stamp.read(in), change);
+      }
       default -> throw new NewerFormatException("control record " + kind);
     };
   }
@@ -201,6 +218,14 @@ public sealed interface Control
               .list(list.retired, Stamp::write);
       case OwnerClaim claim -> out.unsignedByte(180).text(claim.address);
       case OwnerResignation resignation -> resignation.claim.write(out.unsignedByte(181));
+      case Succession succession -> {
+        succession.claim.write(out.unsignedByte(182));
+        ChangeCodec.write(succession.changes, out);
+      }
+      case Intent(Stamp claim, Change change) -> {
+        change.stamp().write(out.unsignedByte(LayerHead.INTENT));
+        claim.write(out.varLong(change.previousUsn()).bytes(change.payload()));
+      }
       case Upgrade upgrade -> out.unsignedByte(6).varLong(upgrade.format);
     }
     return out.toArray();

@@ -186,19 +186,32 @@ public final class Sequencer implements Write.Draft {
     switch (waiting.write.check(this)) {
       case Verdict.Accept accept -> {
         log.originate(log.nextStamp(accept.version(), timeMillis), false, accept.payload());
-        progress.stamped(waiting.write, log.lastUsn());
-        forShowing.add(
-            new Waiting(waiting.write, waiting.order, self.now(), log.lastUsn(), Outcome.SAVED));
+        awaitSaving(waiting.write, waiting.order);
       }
       case Verdict.Refuse refuse -> awaitTail(waiting.until(refuse.afterUsn(), Outcome.REFUSED));
       case Verdict.Retry retry -> awaitTail(waiting.until(retry.afterUsn(), null));
       case Verdict.NeedsId _ -> forIds.add(waiting);
+      case Verdict.Deferred deferred -> { var _ = deferred.journaled().thenAccept(journaled -> resume(waiting, journaled)); }
       case Verdict.TooSoon _ -> {
         forClock.add(waiting);
         clockMovesAt = self.now() + 1;
         self.again();
       }
     }
+  }
+
+  private void resume(Waiting waiting, boolean journaled) {
+    if (journaled) {
+      awaitSaving(waiting.write, waiting.order);
+      site.wrote(1);
+    } else {
+      awaitTail(new Waiting(waiting.write, waiting.order, self.now(), log.lastUsn(), Outcome.REFUSED));
+    }
+  }
+
+  private void awaitSaving(Write write, long order) {
+    progress.stamped(write, log.lastUsn());
+    forShowing.add(new Waiting(write, order, self.now(), log.lastUsn(), Outcome.SAVED));
   }
 
   private void awaitTail(Waiting waiting) {

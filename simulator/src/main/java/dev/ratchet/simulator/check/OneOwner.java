@@ -1,6 +1,8 @@
 package dev.ratchet.simulator.check;
 
+import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.simulator.world.Fact;
@@ -9,24 +11,33 @@ import dev.ratchet.simulator.world.Observer;
 import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.Violation;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Two owners never act at once: no conditional write is stamped under a claim once one has been
- * stamped under a higher. And of any two that are saved, one was checked against the other.
+ * stamped under a higher. And they have one order: of any two that take effect, whatever their
+ * clients were told, one was checked against the other. That covers every condition and every kind
+ * of write. Without intents, as under format 4, it is asked only of those that are saved.
  */
 public final class OneOwner implements Observer {
   public static final String NAME = "OneOwner";
 
-  /** {@code checkedAgainst} is what its server's journal held before it. */
-  private record Stamped(Fact write, Fact claim, BitSet checkedAgainst) {
-    boolean follows(Stamped other) {
-      return checkedAgainst.get(other.write.index());
+  /**
+   * @param write the write's intent, if it has one
+   * @param checkedAgainst what its server's journal held before that
+   */
+  private record Stamped(Fact write, Fact claim, BitSet checkedAgainst) {}
+
+  private record Made(Stamped stamped, Fact change) {
+    /** A check sees the changes in the journal, and the intents of its own claim. */
+    boolean follows(Made other) {
+      boolean oneClaim = stamped.claim.index() == other.stamped.claim.index();
+      return stamped.checkedAgainst.get((oneClaim ? other.stamped.write : other.change).index());
     }
   }
 
@@ -34,8 +45,9 @@ public final class OneOwner implements Observer {
 
   private final Envelope envelope;
   private final Map<RunId, Claimed> claims = new HashMap<>();
-  private final Map<Integer, Stamped> stamped = new HashMap<>();
-  private final List<Stamped> saved = new ArrayList<>();
+  private final Map<Stamp, Stamped> stamped = new HashMap<>();
+  private final Map<Integer, Made> made = new LinkedHashMap<>();
+  private final BitSet judged = new BitSet();
   private @Nullable Stamped highest;
 
   public OneOwner(Envelope envelope) {
@@ -52,16 +64,21 @@ public final class OneOwner implements Observer {
 
   @Override
   public void journaled(Machine machine, Fact fact, BitSet before) {
-    if (fact.edit() == null
-        || fact.edit().kind() != SimEdit.Kind.CONDITIONAL
-        || stamped.containsKey(fact.index())) {
+    if (judged.get(fact.index())) {
+      return;
+    }
+    judged.set(fact.index());
+    Change change = fact.change();
+    if (change.control() && Control.decode(change.payload()) instanceof Control.Intent intent) {
+      change = intent.change();
+    } else if (!isConditional(fact) || stamped.containsKey(change.stamp())) {
       return;
     }
     if (!(claims.get(fact.change().origin()) instanceof Claimed(Fact claim, long claimedAt))) {
       throw new Violation(NAME, machine + " wrote " + fact + " without a claim");
     }
     Stamped write = new Stamped(fact, claim, (BitSet) before.clone());
-    stamped.put(fact.index(), write);
+    stamped.put(change.stamp(), write);
     if (highest == null || !highest.claim.change().stamp().beats(claim.change().stamp())) {
       highest = write;
     } else if (machine.uptimeHiddenAt() < claimedAt && !mayBeForgotten(highest, write)) {
@@ -72,14 +89,32 @@ public final class OneOwner implements Observer {
 
   @Override
   public void answered(Machine machine, SimRequest request, Outcome outcome) {
-    if (request.fact() instanceof Fact fact && stamped.get(fact.index()) instanceof Stamped write) {
-      for (Stamped other : saved) {
-        if (!write.follows(other) && !other.follows(write) && !mayBeForgotten(other, write)) {
-          throw new Violation(NAME, machine + " saved " + fact + " unaware of " + other.write);
-        }
-      }
-      saved.add(write);
+    if (request.fact() instanceof Fact fact && stamped.get(fact.change().stamp()) instanceof Stamped write) {
+      place(machine, new Made(write, fact));
     }
+  }
+
+  @Override
+  public void shown(Machine machine, Fact fact) {
+    if (isConditional(fact) && stamped.get(fact.change().stamp()) instanceof Stamped write && write.write.change().control()) {
+      place(machine, new Made(write, fact));
+    }
+  }
+
+  private static boolean isConditional(Fact fact) {
+    return fact.edit() instanceof SimEdit edit && edit.kind() == SimEdit.Kind.CONDITIONAL;
+  }
+
+  private void place(Machine machine, Made write) {
+    if (made.containsKey(write.change.index())) {
+      return;
+    }
+    for (Made other : made.values()) {
+      if (!write.follows(other) && !other.follows(write) && !mayBeForgotten(other.stamped, write.stamped)) {
+        throw new Violation(NAME, machine + " made " + write.change + " unaware of " + other.change);
+      }
+    }
+    made.put(write.change.index(), write);
   }
 
   private boolean mayBeForgotten(Stamped one, Stamped other) {
@@ -91,7 +126,7 @@ public final class OneOwner implements Observer {
   @Override
   public void settled(List<Machine> machines) {
     BitSet held = machines.getFirst().held();
-    saved.removeIf(write -> !held.get(write.write.index()));
+    made.keySet().removeIf(change -> !held.get(change));
     if (highest != null && !held.get(highest.claim.index())) {
       highest = null;
     }

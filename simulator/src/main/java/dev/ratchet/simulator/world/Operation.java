@@ -154,7 +154,9 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
     int quirk = process.machine.world.conditions.erratic() ? request.number() % TAIL_DEPENDENT : -1;
     if (awaitedUsn < 0 && (quirk == 0 || quirk == 1)) {
       awaitedUsn = draft.usn() - 1;
-      return quirk == 0 ? new Verdict.Retry(awaitedUsn) : new Verdict.Refuse(awaitedUsn);
+      return quirk == 0
+          ? new Verdict.Retry(awaitedUsn)
+          : new Verdict.Refuse(draft.intended().isEmpty() ? awaitedUsn : Long.MAX_VALUE);
     }
     SimEdit edit =
         new SimEdit(
@@ -176,7 +178,13 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
               request.number(), SimEdit.Kind.UNDELETE, process.store.newest(SimEdit.Kind.DELETE));
     }
     acceptedUsn = draft.usn();
+    request.stamped = true;
     return new Verdict.Accept(draft.timeMillis(), edit.encode(request.payloadBytes));
+  }
+
+  @Override
+  public void entersJournal(long usn) {
+    acceptedUsn = usn;
   }
 
   @Override

@@ -16,6 +16,7 @@ public final class SimRequest {
   private boolean readsAll;
   private boolean pastLeases;
   boolean givenUp;
+  boolean stamped;
   private final long sentAt;
   private boolean answered;
   long ageAtOwnerMillis = -1;
@@ -76,6 +77,11 @@ public final class SimRequest {
   /** How old the owner took it to be, or -1 if it was not passed on. */
   public long ageAtOwnerMillis() {
     return ageAtOwnerMillis;
+  }
+
+  /** Whether a check has accepted the write. */
+  public boolean stamped() {
+    return stamped;
   }
 
   public boolean answered() {
