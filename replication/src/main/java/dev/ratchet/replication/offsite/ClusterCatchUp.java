@@ -11,6 +11,7 @@ import dev.ratchet.replication.wire.Message.Gather;
 import dev.ratchet.replication.wire.Message.Gathered;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings this server up to date with every site. A wave goes out along the tree, and each server
  * answers once it holds all that those beyond it could have acknowledged when they were asked. The
- * answers name the sites that the wave has reached.
+ * answers name the sites that the wave has reached. Those that the tree has missed are then asked
+ * directly, each for itself alone.
  *
  * <p>A server has one wave of its own under way at a time, and its callers share it.
  */
@@ -32,6 +34,7 @@ final class ClusterCatchUp {
 
   /** This server's part in a wave. It is kept until it is due, so that no circle repeats it. */
   private static final class Wave {
+    final Position name;
     final @Nullable Peer asker;
     final long dueAt;
     final Map<Peer, Long> awaited = new HashMap<>();
@@ -40,6 +43,10 @@ final class ClusterCatchUp {
     final Map<Peer, Long> unacknowledged = new HashMap<>();
 
     final Set<String> sites = new TreeSet<>();
+
+    /** Whether it asks only for this server's site, and so goes no further. */
+    boolean direct;
+
     boolean spread;
     boolean leftTree;
     boolean gathered;
@@ -50,7 +57,8 @@ final class ClusterCatchUp {
     /** Whether it has gone on without a line that is alive but full, here or further on. */
     boolean blocked;
 
-    Wave(@Nullable Peer asker, long dueAt) {
+    Wave(Position name, @Nullable Peer asker, long dueAt) {
+      this.name = name;
       this.asker = asker;
       this.dueAt = dueAt;
     }
@@ -62,6 +70,7 @@ final class ClusterCatchUp {
   private final Peers peers;
   private final Map<Position, Wave> waves = new LinkedHashMap<>();
   private final Map<Position, Wave> open = new LinkedHashMap<>();
+  private final List<Wave> direct = new ArrayList<>();
   private final List<WaveWaiter> next = new ArrayList<>();
   private final List<WaveWaiter> current = new ArrayList<>();
   private @Nullable Wave own;
@@ -82,7 +91,11 @@ final class ClusterCatchUp {
   }
 
   void received(Peer peer, Gather gather) {
-    if (waves.get(gather.wave()) instanceof Wave wave) {
+    if (peer.run().equals(gather.wave().run()) && !peer.isInTree()) {
+      Wave part = new Wave(gather.wave(), peer, self.now() + self.timing().question());
+      part.direct = true;
+      direct.add(part);
+    } else if (waves.get(gather.wave()) instanceof Wave wave) {
       wave.unacknowledged.remove(peer);
       peer.send(nothing(gather.wave()));
     } else {
@@ -99,7 +112,7 @@ final class ClusterCatchUp {
   }
 
   private Wave join(Position name, @Nullable Peer asker) {
-    Wave wave = new Wave(asker, self.now() + self.timing().question());
+    Wave wave = new Wave(name, asker, self.now() + self.timing().question());
     waves.put(name, wave);
     open.put(name, wave);
     return wave;
@@ -114,6 +127,7 @@ final class ClusterCatchUp {
       syncedUsn = log.durableUsn();
       syncedAt = self.now();
     }
+    direct.removeIf(wave -> advance(wave, savedUsn));
     if (own == null && next.isEmpty() && open.isEmpty() && waves.isEmpty()) {
       return;
     }
@@ -127,7 +141,7 @@ final class ClusterCatchUp {
         finishWith(Set.of(self.settings().site()));
       }
     }
-    open.entrySet().removeIf(entry -> advance(entry.getKey(), entry.getValue(), savedUsn));
+    open.values().removeIf(wave -> advance(wave, savedUsn));
     if (own != null) {
       conclude(own);
     }
@@ -138,7 +152,8 @@ final class ClusterCatchUp {
   }
 
   /** Returns whether this server's part is over. */
-  private boolean advance(Position name, Wave wave, long savedUsn) {
+  private boolean advance(Wave wave, long savedUsn) {
+    Position name = wave.name;
     boolean isNew = !wave.spread;
     if (isNew) {
       wave.spread = true;
@@ -146,8 +161,8 @@ final class ClusterCatchUp {
         wave.sites.add(self.settings().site());
       }
       for (Peer peer : peers.active()) {
-        if (peer.isInTree() && !peer.equals(wave.asker)) {
-          ask(peer, name, wave);
+        if (!wave.direct && peer.isInTree() && !peer.equals(wave.asker)) {
+          ask(peer, wave);
         }
       }
     }
@@ -159,7 +174,7 @@ final class ClusterCatchUp {
                 ? goesOnWithout(entry.getKey(), wave)
                 : holds(entry.getKey(), entry.getValue(), wave));
     if (wave.asker == null && wave.awaited.isEmpty() && !wave.leftTree) {
-      askMissedSites(name, wave);
+      askMissedSites(wave);
     }
     wave.gathered = wave.awaited.isEmpty();
     if (wave.gathered && wave.asker instanceof Peer asker) {
@@ -185,7 +200,7 @@ final class ClusterCatchUp {
    * meanwhile.
    */
   private boolean goesOnWithout(Peer peer, Wave wave) {
-    if (peer.isClosed() || peer.quietMillis() > self.timing().quiet()) {
+    if (peer.isClosed() || peer.quietMillis() > self.timing().quiet() || (wave.leftTree && wave.sites.contains(peer.hello().site()))) {
       return true;
     }
     boolean blocked =
@@ -211,27 +226,27 @@ final class ClusterCatchUp {
     return new Gathered(wave, 0, List.of(), false);
   }
 
-  private void ask(Peer peer, Position name, Wave wave) {
+  private void ask(Peer peer, Wave wave) {
     wave.awaited.put(peer, UNANSWERED);
     // An older server on the way back could not pass on that a line was blocked.
     if (acknowledges(peer) && log.ledger().format() >= Format.FIFTH) {
       wave.unacknowledged.putIfAbsent(peer, self.now());
     }
-    peer.send(new Gather(name));
+    peer.send(new Gather(wave.name));
   }
 
-  /** A broken line can leave a site in another tree. A dial serves the next wave. */
-  private void askMissedSites(Position name, Wave wave) {
+  /** A site can be in another tree, or beyond a full line. A dial serves the next wave. */
+  private void askMissedSites(Wave wave) {
     wave.leftTree = true;
     for (String site : sitesBut(wave.sites)) {
       List<Peer> linked =
           peers.all().stream()
               .filter(peer -> peer.hello().site().equals(site) && peer.isServing())
               .toList();
-      linked.forEach(peer -> ask(peer, name, wave));
-      if (linked.isEmpty()) {
-        log.ledger().roster().sample(site, 1, self.random()).forEach(peers::reach);
+      if (wave.unacknowledged.keySet().containsAll(linked)) {
+        log.ledger().roster().sample(site, linked.size() + 1, self.random()).forEach(peers::reach);
       }
+      linked.forEach(peer -> ask(peer, wave));
     }
   }
 
@@ -246,14 +261,21 @@ final class ClusterCatchUp {
       showUsn = log.lastUsn();
       log.hurryToWitnesses();
     }
-    if (wave.gathered && wave.blocked && sitesBut(wave.sites).size() > 1) {
-      // One site behind a full line saves only in those that were heard. Two save in each other.
+    if (wave.gathered && wave.blocked && saveInEachOther(sitesBut(wave.sites))) {
       finish(WaveWaiter::failed);
     } else if (wave.gathered && applier.appliedUsn() >= showUsn) {
       finishWith(wave.sites);
     } else if (self.reached(wave.dueAt)) {
       finish(WaveWaiter::failed);
     }
+  }
+
+  /** If not, all that sites behind full lines have acknowledged is in those that were heard. */
+  private boolean saveInEachOther(Set<String> sites) {
+    Set<String> witnesses = new HashSet<>();
+    sites.forEach(site -> witnesses.addAll(log.ledger().serverLists().remoteWitnessesOf(site, false)));
+    return log.ledger().roster().active().stream()
+        .anyMatch(server -> sites.contains(server.site()) && witnesses.contains(server.address()));
   }
 
   private void finishWith(Set<String> heardSites) {

@@ -109,26 +109,26 @@ final class Forwarding {
       return;
     }
     OwnerSearch.Result found = search.find();
-    long patience =
-        found.readiness() == Readiness.UNABLE
-            ? self.timing().owner().dial()
-            : self.timing().owner().search();
-    while (!waiting.isEmpty()) {
-      if (closed || self.now() - waiting.element().since > patience) {
-        Waiting overdue = waiting.remove();
-        if (closed
-            || found.readiness() == Readiness.READY
-            || (overdue.reached && found.readiness() == Readiness.PENDING)) {
-          turnAway(overdue.request);
+    for (int left = waiting.size(); left > 0; left--) {
+      Waiting next = waiting.remove();
+      if (!closed && self.now() - next.since <= patience(next.request, found)) {
+        if (found.readiness() == Readiness.READY) {
+          dispatch(next, found);
         } else {
-          fail(overdue.request, false);
+          waiting.add(next);
         }
-      } else if (found.readiness() == Readiness.READY) {
-        dispatch(waiting.remove(), found);
+      } else if (closed || !search.isCutOff(found) || (next.reached && found.readiness() == Readiness.PENDING)) {
+        turnAway(next.request);
       } else {
-        return;
+        fail(next.request, false);
       }
     }
+  }
+
+  private long patience(OwnerRequest request, OwnerSearch.Result found) {
+    return found.readiness() == Readiness.UNABLE && !request.hasFallback()
+        ? self.timing().owner().dial()
+        : self.timing().owner().search();
   }
 
   private void withdrawIfGivenUp(long id, Sent each) {

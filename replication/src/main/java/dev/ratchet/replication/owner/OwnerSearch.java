@@ -1,6 +1,8 @@
 package dev.ratchet.replication.owner;
 
+import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.ledger.Electorate;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.OwnerClaims;
 import dev.ratchet.replication.link.Peer;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +119,32 @@ final class OwnerSearch {
       }
     }
     return new Result(Readiness.UNABLE, "", 0);
+  }
+
+  /** Whether a search that has come to this lacks a line, and not just an answer. */
+  boolean isCutOff(Result found) {
+    boolean holderIsHeard =
+        holder != null && holder.address().equals(found.address()) && peers.isInReach(found.address());
+    if (found.readiness() == Readiness.READY || holderIsHeard) {
+      return false;
+    }
+    Electorate electorate = ledger.electorate();
+    if (!(electorate.settled() instanceof Stamp base)) {
+      return true;
+    }
+    Set<String> voters = electorate.members(base);
+    voters.removeIf(voter -> !canVote(voter));
+    return !electorate.isMajority(base, voters) || (found.readiness() == Readiness.UNABLE && holder != null && !isInReach(holder.address()));
+  }
+
+  private boolean canVote(String voter) {
+    return voter.equals(self.address())
+        ? self.isVouched()
+        : peers.find(voter) instanceof Peer peer && peer.isServing() && peer.isVouched();
+  }
+
+  private boolean isInReach(String address) {
+    return address.equals(self.address()) || peers.isInReach(address);
   }
 
   private boolean reply(Peer peer, OwnerAsk ask) {
