@@ -17,6 +17,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.ServerWrite;
 import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.model.OwnerRequest;
 import dev.ratchet.schema.Dn;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,14 @@ class OwnerRouteTest extends OneClinic {
             clinic.directory.schema());
 
     assertThat(route(new ServerWrite.Command(swap, copy()))).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void anEditorsSwapDoesWithoutAnOwnerThatCannotTakeIt() throws Exception {
+    owner.route = OwnerRequest::turnedAway;
+    admin.modify(user(6), new Modification(ModificationType.REPLACE, "title", "nurse"));
+    admin.modify(user(6), new Modification(ModificationType.DELETE, "title", "nurse"), new Modification(ModificationType.ADD, "title", "doctor"));
+    assertThat(admin.getEntry(user(6)).getAttributeValues("title")).containsExactly("doctor");
   }
 
   @Test

@@ -42,6 +42,8 @@ final class Attempt implements Write {
   /** A greater lead comes from a wrong clock or from a lock, and is not worth waiting for. */
   static final long OTHER_CLOCKS_LEAD_MILLIS = 500;
 
+  private record Accepted(byte[] payload, List<Op> ops) {}
+
   private final Writer writer;
   private final WriteJob job;
   private final Reads reads;
@@ -57,6 +59,7 @@ final class Attempt implements Write {
   private boolean stale;
   private @Nullable CompletableFuture<?> catchUp;
   private boolean slowToPlan;
+  private @Nullable Accepted accepted;
   private long usn;
   private @Nullable Entry preRead;
   private @Nullable Entry edited;
@@ -65,7 +68,7 @@ final class Attempt implements Write {
   Attempt(Writer writer, WriteJob job) {
     this.writer = writer;
     this.job = job;
-    this.reads = writer.newReads(job.options().requester());
+    this.reads = writer.newReads(job.options());
   }
 
   long basisUsn() {
@@ -164,21 +167,21 @@ final class Attempt implements Write {
       if (catchUp != null) {
         return new Verdict.Refuse(0);
       }
-      tail.catchUp();
-      requireFresh(tail);
+      Unshown unshown = new Unshown(tail, basisUsn, writer.intended(), draft.intended());
+      requireFresh(unshown);
       Entry target = operation == null ? null : operation.target();
-      PendingEntry pending = target == null ? null : tail.modifiedSince(target.id(), basisUsn);
+      PendingEntry pending = target == null ? null : unshown.modified(target.id());
       if (operation != null && pending != null) {
         if (slowToPlan) {
           throw new StaleException(pending.lastUsn());
         }
         plan(operation, pending);
-        requireFresh(tail);
+        requireFresh(unshown);
       }
       if (operation == null || plan == null) {
         return new Verdict.Refuse(pending == null ? 0 : pending.lastUsn());
       }
-      return accept(operation, plan, draft, tail);
+      return accept(operation, plan, draft, unshown);
     } catch (StaleException e) {
       stale = true;
       return new Verdict.Refuse(e.usn());
@@ -191,12 +194,12 @@ final class Attempt implements Write {
     }
   }
 
-  private void requireFresh(Tail tail) {
+  private void requireFresh(Unshown unshown) {
     long touched =
         Math.max(
-            tail.lastTouched(reads.keys()), unique == null ? 0 : unique.lastRival(tail, basisUsn));
+            unshown.lastTouched(reads.keys()), unique == null ? 0 : unique.lastRival(unshown));
     for (Entry seen : job.options().unchanged()) {
-      if (tail.modifiedSince(seen.id(), basisUsn) instanceof PendingEntry pending) {
+      if (unshown.modified(seen.id()) instanceof PendingEntry pending) {
         touched = Math.max(touched, pending.lastUsn());
       }
     }
@@ -205,7 +208,7 @@ final class Attempt implements Write {
     }
   }
 
-  private Verdict accept(WriteOperation resolved, Plan checked, Draft draft, Tail tail)
+  private Verdict accept(WriteOperation resolved, Plan checked, Draft draft, Unshown unshown)
       throws LDAPException {
     Directory directory = writer.directory();
     Entry before = checked.before();
@@ -223,7 +226,7 @@ final class Attempt implements Write {
     List<Edit> edits = checked.edits();
     long number = Draft.NO_ID;
     if (before == null || !checked.numbers().isEmpty()) {
-      switch (writer.numbers().offer(draft, checked.numbers(), tail)) {
+      switch (writer.numbers().offer(draft, checked.numbers(), writer.tail())) {
         case Numbers.Offer.Free free -> number = free.number();
         case Numbers.Offer.Later later -> {
           return later.verdict();
@@ -258,7 +261,7 @@ final class Attempt implements Write {
     }
     List<Op> ops = resolved.stamped(resolved.ops(edits, draft, number), stamp);
     writer.lateWrites().requireNoRival(job, ops);
-    writer.treeDeletes().closing.admit(job, ops, tail, basisUsn);
+    writer.treeDeletes().closing.admit(job, ops, unshown);
     if (job.options().postRead() || (before == null && job.assertion() != null)) {
       if (before == null) {
         edited = directory.created((Op.Add) ops.getFirst(), stamp);
@@ -268,21 +271,37 @@ final class Attempt implements Write {
       }
     }
     preRead = job.options().preRead() ? before : null;
-    usn = draft.usn();
     boolean saysDate = draft.format() >= Format.FIFTH && WriteDates.mustSay(arrived, stamp);
     byte[] payload = encode(ops, draft.format(), saysDate ? stamp.timeMillis() - arrived : 0);
     Invariant.check(Payload.format(payload) <= draft.format(), "every server can read a change");
     if (number != Draft.NO_ID) {
       writer.numbers().used();
     }
-    tail.expect(payload, ops);
-    if (needsOwner() && Relations.mayChangeBy(job.update())) {
-      tail.touch(ReadKey.RELATIONS, usn);
-    }
     writer.release(this);
+    accepted = new Accepted(payload, ops);
+    if (!draft.defers()) {
+      entersJournal(draft.usn());
+    } else if (changesRelations()) {
+      writer.intended().touch(ReadKey.RELATIONS, draft.usn());
+    }
+    return new Verdict.Accept(version, payload);
+  }
+
+  @Override
+  public void entersJournal(long at) {
+    usn = at;
+    Accepted change = Objects.requireNonNull(accepted);
+    accepted = null;
+    writer.tail().expect(change.payload, change.ops);
+    if (changesRelations()) {
+      writer.tail().touch(ReadKey.RELATIONS, usn);
+    }
     writer.lateWrites().stamped(job);
     job.options().requester().stamped(usn);
-    return new Verdict.Accept(version, payload);
+  }
+
+  private boolean changesRelations() {
+    return needsOwner() && Relations.mayChangeBy(job.update());
   }
 
   /** The wait runs until now, while the draft's time is that of the start of its turn. */
@@ -376,7 +395,7 @@ final class Attempt implements Write {
           job.refused(
               ResultCode.UNAVAILABLE,
               "no ID pool could be claimed from the voters; nothing was written");
-      case NO_OWNER -> job.refused(Requester.ownerOutOfReach());
+      case NO_OWNER -> job.refused(Requester.ownerUnable());
       case NO_TIME ->
           job.refused(ResultCode.UNAVAILABLE, "the servers' clocks disagree; nothing was written");
       case DISK_FULL ->

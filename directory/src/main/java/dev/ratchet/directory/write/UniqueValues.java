@@ -109,9 +109,9 @@ final class UniqueValues {
     }
   }
 
-  /** The last change after the USN that may have given out one of the values or freed one, or 0. */
-  long lastRival(Tail tail, long basisUsn) {
-    return claims.isEmpty() ? 0 : tail.lastWith(this::isRival, basisUsn);
+  /** The last change that may have given out one of the values or freed one, or 0. */
+  long lastRival(Unshown unshown) {
+    return claims.isEmpty() ? 0 : unshown.lastWith(this::isRival);
   }
 
   private boolean isRival(Op op) {

@@ -21,7 +21,7 @@ final class Unshown {
     private long lastUsn;
 
     private void follow(SequencedCollection<Change> open) {
-      closed(open.getFirst().originUsn() - 1);
+      close(BEYOND + open.getFirst().originUsn() - 1);
       List<Change> fresh =
           open.reversed().stream().takeWhile(it -> BEYOND + it.originUsn() > lastUsn).toList();
       for (Change change : fresh.reversed()) {
@@ -30,10 +30,15 @@ final class Unshown {
       }
     }
 
-    /** The intents up to this one have entered the journal, or are void. */
-    void closed(long originUsn) {
-      closedUsn = BEYOND + originUsn;
-      tail.trim(closedUsn);
+    /** See {@link Tail#touch}. */
+    void touch(ReadKey key, long originUsn) {
+      tail.touch(key, BEYOND + originUsn);
+    }
+
+    /** The intents up to here have entered the journal, or are void. */
+    private void close(long usn) {
+      closedUsn = usn;
+      tail.trim(usn);
     }
   }
 
@@ -45,6 +50,7 @@ final class Unshown {
   Unshown(Tail tail, long basisUsn, Intended intended, SequencedCollection<Change> open) {
     Part journaled = new Part(tail, basisUsn);
     if (open.isEmpty()) {
+      intended.close(intended.lastUsn);
       parts = List.of(journaled);
     } else {
       intended.follow(open);

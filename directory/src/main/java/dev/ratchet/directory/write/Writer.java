@@ -8,7 +8,6 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
-import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
@@ -16,6 +15,7 @@ import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.RequestStage;
+import dev.ratchet.model.RunId;
 import dev.ratchet.schema.AttributeType;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -32,6 +32,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** The directory's write path for one run. */
 public final class Writer implements AutoCloseable {
@@ -50,6 +51,7 @@ public final class Writer implements AutoCloseable {
   private final ReplicaHandle replica;
   private final Predicate<AttributeType> secret;
   private final Tail tail = new Tail();
+  private final Unshown.Intended intended = new Unshown.Intended();
   private final Pauses pauses;
   private final DynamicGroups dynamicGroups;
   private final MemberHints hints = new MemberHints();
@@ -214,16 +216,18 @@ public final class Writer implements AutoCloseable {
   }
 
   Reads newReads() {
-    return newReads(Requester.STEADFAST);
+    return newReads(WriteOptions.NONE);
   }
 
-  Reads newReads(Requester requester) {
+  Reads newReads(WriteOptions options) {
+    // The owner's changes have an origin of their own, which has said nothing as far as is known.
+    Supplier<RunId> origin = () -> options.needsOwner() ? RunId.IMPORT : replica.sessionToken(0).run();
     return new Reads(
         directory,
         dynamicGroups,
         hints,
-        new Stamping(replica.format(), secret, forgetting, () -> replica.sessionToken(0).run()),
-        requester);
+        new Stamping(replica.format(), secret, forgetting, origin),
+        options.requester());
   }
 
   Numbers numbers() {
@@ -240,6 +244,10 @@ public final class Writer implements AutoCloseable {
 
   Tail tail() {
     return tail;
+  }
+
+  Unshown.Intended intended() {
+    return intended;
   }
 
   void release(Attempt attempt) {

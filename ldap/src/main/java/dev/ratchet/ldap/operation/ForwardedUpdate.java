@@ -118,6 +118,11 @@ final class ForwardedUpdate implements OwnerRequest {
   }
 
   @Override
+  public boolean hasFallback() {
+    return !OwnerRoute.hasCondition(write, options);
+  }
+
+  @Override
   public void runHere() {
     next.complete(() -> here.make(options.needingOwner()));
   }
@@ -139,9 +144,7 @@ final class ForwardedUpdate implements OwnerRequest {
   @Override
   public void turnedAway() {
     LdapReply reply =
-        new LdapReply(
-            ResultCode.UNAVAILABLE,
-            "the server that makes conditional writes cannot take this one now; nothing was written");
+LdapReply.of(Requester.ownerUnable());
     next.complete(() -> completedFuture(() -> reply));
   }
 

@@ -3,6 +3,7 @@ package dev.ratchet.ldap.operation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.unboundid.ldap.protocol.ModifyRequestProtocolOp;
+import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import dev.ratchet.directory.request.Counters;
@@ -32,6 +33,8 @@ public final class OwnerRoute {
 
   private enum Need {
     NONE,
+    /** Many editors send every change in this form, so it is not refused for a full line. */
+    IF_ABLE,
     /** A site that is cut off must still add and edit people, so it then checks by itself. */
     IF_IN_REACH,
     ALWAYS
@@ -100,13 +103,16 @@ public final class OwnerRoute {
     if (caller.isAnonymous() || LocalTerms.NEVER.equals(options.assertion())) {
       return Need.NONE;
     }
-    List<Mod> asked = options.askedOf(write);
-    if (options.assertion() != null || !Counters.in(asked).isEmpty()) {
+    if (hasCondition(write, options)) {
       return Need.ALWAYS;
+    } else if (run.security.claimsUniqueValue(write)) {
+      return Need.IF_IN_REACH;
     }
-    return Counters.swapAnyValue(asked) || run.security.claimsUniqueValue(write)
-        ? Need.IF_IN_REACH
-        : Need.NONE;
+    return Counters.swapAnyValue(options.askedOf(write)) ? Need.IF_ABLE : Need.NONE;
+  }
+
+  static boolean hasCondition(ParsedWrite write, WriteOptions options) {
+    return options.assertion() != null || !Counters.in(options.askedOf(write)).isEmpty();
   }
 
   private static CompletableFuture<Supplier<LdapReply>> follow(
@@ -123,12 +129,17 @@ public final class OwnerRoute {
         .get()
         .thenApplyAsync(Supplier::get, run.pool)
         .thenCompose(reply -> {
-          if (!reply.message.equals(LdapReply.of(Requester.ownerOutOfReach()).message)) {
+          if (says(reply, Requester.ownerOutOfReach())) {
+            run.ownerWatch.noteLoss();
+          } else if (need != Need.IF_ABLE || !says(reply, Requester.ownerUnable())) {
             return completedFuture(() -> reply);
           }
-          run.ownerWatch.noteLoss();
           return here.get();
         });
+  }
+
+  private static boolean says(LdapReply reply, LDAPException refusal) {
+    return reply.message.equals(LdapReply.of(refusal).message);
   }
 
   private static boolean isPlainCount(ServerWrite write) {

@@ -45,6 +45,12 @@ public final class OwnerWatch implements OwnerRequest {
   @Override
   public void answered(byte[] answer) {}
 
+  /** The owner is in reach again, though not ready. */
+  @Override
+  public void turnedAway() {
+    lost.set(false);
+  }
+
   /** It is never sent, so only the end of the run says that it may have run. */
   @Override
   public void failed(boolean mayHaveRun) {

@@ -32,7 +32,7 @@ final class IntentQueue {
   private final RunId origin;
   private final Deque<Step> steps = new ArrayDeque<>();
   private final Deque<Change> intended = new ArrayDeque<>();
-  private boolean inherits;
+  private long inheritedUsn = Long.MAX_VALUE;
   private long weight;
   private long previousUsn;
   private long lastUsn;
@@ -48,19 +48,20 @@ final class IntentQueue {
 
     List<Change> inherited = List.copyOf(log.ledger().intents().open());
     lastUsn = log.originate(0, new Control.Succession(claim, inherited)).originUsn();
-    inherits = !inherited.isEmpty();
-    if (inherits) {
+    if (inherited.isEmpty()) {
+      inheritedUsn = log.ledger().lastWriteUsn();
+    } else {
       afterAll(() -> {
         inherited.forEach(log::enact);
         log.hurryToWitnesses();
-        inherits = false;
+        inheritedUsn = log.lastUsn();
       });
     }
   }
 
-  /** Whether changes of earlier owners have yet to enter the journal. */
-  boolean inherits() {
-    return inherits;
+  /** The journal has all the changes of earlier owners up to here. Unbounded until it has. */
+  long inheritedUsn() {
+    return inheritedUsn;
   }
 
   boolean isEmpty() {

@@ -144,7 +144,7 @@ final class Tenure {
   boolean mayWrite() {
     // Safety rule: one-owner.
     return stands()
-        && (intents == null ? !usesIntents() : !intents.inherits())
+        && (intents == null ? !usesIntents() : applier.appliedUsn() >= intents.inheritedUsn())
         && self.reached(actsFrom)
         && self.host().uptimeMillis() < leaseFrom + self.timing().owner().lease();
   }
