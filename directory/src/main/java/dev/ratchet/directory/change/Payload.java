@@ -54,7 +54,7 @@ public final class Payload {
 
   public static byte[] encode(List<Op> ops, Provenance provenance) {
     return new ByteWriter(256)
-        .unsignedByte(formatOf(ops, provenance.waitedMillis() == 0 ? Format.FOURTH : Format.FIFTH))
+        .unsignedByte(formatOf(ops, provenance.needsFifthFormat() ? Format.FIFTH : Format.FOURTH))
         .list(ops, Payload::writeOp)
         .bytes(provenance.encode())
         .toArray();

@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param overwritten one for each modify or rename that the author asked for
  * @param waitedMillis how long before its stamp the request arrived, or 0 if that does not matter.
  *     It needs format 5.
+ * @param wholeSets the sets, stored by value, that it replaced, and members that it edited on a
+ *     condition on them. No stamp shows a waiting write that these are newer. It needs format 5.
  */
 public record Provenance(
-    Author author, String server, List<Overwritten> overwritten, long waitedMillis) {
+    Author author, String server, List<Overwritten> overwritten, long waitedMillis, List<String> wholeSets) {
   public Provenance(Author author, String server, List<Overwritten> overwritten) {
-    this(author, server, overwritten, 0);
+    this(author, server, overwritten, 0, List.of());
   }
 
   /**
@@ -58,7 +60,7 @@ public record Provenance(
                 each.varInt(),
                 each.flag() ? Name.read(each) : null,
                 each.list(Provenance::readPrior))),
-        in.hasMore() ? in.varLong() : 0);
+        in.hasMore() ? in.varLong() : 0, in.hasMore() ? in.texts() : List.of());
   }
 
   private static Prior readPrior(ByteReader in) {
@@ -81,7 +83,11 @@ public record Provenance(
       }
       out.list(each.edits, Provenance::writePrior);
     }
-    return waitedMillis == 0 ? out : out.varLong(waitedMillis);
+    return needsFifthFormat() ? out.varLong(waitedMillis).texts(wholeSets) : out;
+  }
+
+  boolean needsFifthFormat() {
+    return waitedMillis != 0 || !wholeSets.isEmpty();
   }
 
   private static void writePrior(Prior prior, ByteWriter out) {

@@ -254,6 +254,12 @@ final class Attempt implements Write {
       if (dependent.isTooSoon()) {
         return new Verdict.TooSoon();
       }
+      if (hasLeastVersions(draft)) {
+        LeastVersions least = new LeastVersions(before, checked, job, reads.stamping(), version);
+        version = least.ofChange(placed);
+        placed = least.placed(placed, version);
+        stamp = new Stamp(version, draft.timeMillis(), draft.run(), draft.usn());
+      }
       List<Provenance.Prior> priors =
           new OldValues(reads).moved(overwritten.getFirst().edits(), before, edits, placed);
       overwritten = List.of(new Provenance.Overwritten(0, null, priors));
@@ -272,7 +278,8 @@ final class Attempt implements Write {
     }
     preRead = job.options().preRead() ? before : null;
     boolean saysDate = draft.format() >= Format.FIFTH && WriteDates.mustSay(arrived, stamp);
-    byte[] payload = encode(ops, draft.format(), saysDate ? stamp.timeMillis() - arrived : 0);
+    List<String> wholeSets = draft.format() >= Format.FIFTH ? job.wholeSets() : List.of();
+    byte[] payload = encode(ops, draft.format(), saysDate ? stamp.timeMillis() - arrived : 0, wholeSets);
     Invariant.check(Payload.format(payload) <= draft.format(), "every server can read a change");
     if (number != Draft.NO_ID) {
       writer.numbers().used();
@@ -298,6 +305,13 @@ final class Attempt implements Write {
     }
     writer.lateWrites().stamped(job);
     job.options().requester().stamped(usn);
+  }
+
+  /** The versions in cn=config say whether a rule ever had a limit. */
+  private boolean hasLeastVersions(Draft draft) {
+    return draft.defers()
+        && job.options().backdatedTo().isEmpty()
+        && job.update().dn().isWithin(writer.directory().base());
   }
 
   private boolean changesRelations() {
@@ -339,7 +353,7 @@ final class Attempt implements Write {
     return edits;
   }
 
-  private byte[] encode(List<Op> ops, int format, long waitedMillis) throws Refusal {
+  private byte[] encode(List<Op> ops, int format, long waitedMillis, List<String> wholeSets) throws Refusal {
     if (ChangeSize.parts(ops) <= ChangeSize.MAX_PARTS) {
       Author author =
           new Author(job.guard().author(), job.guard().proxy(), job.options().command());
@@ -347,7 +361,7 @@ final class Attempt implements Write {
           format < Format.FOURTH
               ? Payload.encode(ops)
               : Payload.encode(
-                  ops, new Provenance(author, writer.serverName(), overwritten, waitedMillis));
+                  ops, new Provenance(author, writer.serverName(), overwritten, waitedMillis, wholeSets));
       if (payload.length <= ChangeSize.MAX_BYTES) {
         return payload;
       }

@@ -70,7 +70,7 @@ final class DependentEdits {
     return leadMillis >= 0 && leadMillis <= Attempt.OTHER_CLOCKS_LEAD_MILLIS;
   }
 
-  private static Predicate<AttributeType> readBy(WriteJob job) {
+  static Predicate<AttributeType> readBy(WriteJob job) {
     Set<AttributeType> read = job.counters();
     if (job.assertion() instanceof Filter assertion) {
       for (Filter.Leaf term : assertion.leaves().toList()) {
@@ -86,7 +86,7 @@ final class DependentEdits {
   }
 
   /** The versions of the others are also compared with renames, sign-ins or each other. */
-  private static boolean hasPlainVersions(AttributeType type, Stamping stamping) {
+  static boolean hasPlainVersions(AttributeType type, Stamping stamping) {
     return !type.operational()
         && type.view() == null
         && !stamping.secret().test(type)

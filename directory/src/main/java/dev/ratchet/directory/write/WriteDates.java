@@ -18,11 +18,13 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Tells whether a write that has waited would overwrite a newer one. A change's date is the arrival
@@ -41,7 +43,15 @@ final class WriteDates {
 
   private record Dated(Stamp stamp, long entryId, long arrivedMillis) {}
 
+  private record WholeSet(long entryId, String attribute) {}
+
   private final Deque<Dated> latestFirst = new ArrayDeque<>();
+  /** The date of the newest write of each whole set, the least recently written first. */
+  private final LinkedHashMap<WholeSet, Long> wholeSets = new LinkedHashMap<>();
+
+  /** Any set may have been written whole until then. */
+  private long unknownMillis;
+
   private final PlainOp scratch = new PlainOp();
 
   /** Whether a change's stamp would give a wrong idea of its date. */
@@ -49,16 +59,33 @@ final class WriteDates {
     return Math.max(stamp.version(), stamp.timeMillis()) - arrivedMillis > UNSAID_MILLIS;
   }
 
-  void journaled(Change change) {
+  void journaled(Change change, long nowMillis) {
     byte[] payload = change.payload();
     if (Payload.format(payload) >= Format.FIFTH
-        && Payload.provenance(payload, scratch) instanceof Provenance said
-        && said.waitedMillis() > 0) {
+        && Payload.provenance(payload, scratch) instanceof Provenance said) {
       long arrived = change.stamp().timeMillis() - said.waitedMillis();
-      latestFirst.addFirst(new Dated(change.stamp(), Payload.target(payload), arrived));
+      long entryId = Payload.target(payload);
+      for (String attribute : said.wholeSets()) {
+        wroteWhole(new WholeSet(entryId, attribute), Math.min(arrived, nowMillis));
+      }
+      if (said.waitedMillis() > 0) {
+        latestFirst.addFirst(new Dated(change.stamp(), entryId, arrived));
+      }
       if (latestFirst.size() > CHANGES_KEPT) {
         latestFirst.removeLast();
       }
+    }
+  }
+
+  /** Changes that came as layers say nothing of what they meant. */
+  void journaledInBulk(long nowMillis) {
+    unknownMillis = nowMillis;
+  }
+
+  private void wroteWhole(WholeSet set, long millis) {
+    wholeSets.putLast(set, Math.max(millis, wholeSets.getOrDefault(set, 0L)));
+    if (wholeSets.size() > CHANGES_KEPT) {
+      unknownMillis = Math.max(unknownMillis, wholeSets.pollFirstEntry().getValue());
     }
   }
 
@@ -92,6 +119,13 @@ final class WriteDates {
             seenIsJudged |= held.version() == plan.seenVersion();
           }
         }
+        if (plan.edits().stream()
+            .flatMap(edit -> Stream.ofNullable(LeastVersions.setOf(edit)))
+            .distinct()
+            .filter(name -> !judged.contains(schema.attr(name).type()))
+            .anyMatch(name -> hasWhole(new WholeSet(before.id(), name)))) {
+          return true;
+        }
         if (plan.memberVersions().stream()
             .anyMatch(version -> has(version, id -> id == before.id()))) {
           return true;
@@ -99,6 +133,10 @@ final class WriteDates {
       }
       // A name's version may come from another entry that had the name.
       return !seenIsJudged && has(plan.seenVersion(), _ -> true);
+    }
+
+    private boolean hasWhole(WholeSet set) {
+      return spans(wholeSets.getOrDefault(set, 0L)) || spans(unknownMillis);
     }
 
     private boolean anyUnder(List<Edit> edits, AttributeState held, AttributeType type) {

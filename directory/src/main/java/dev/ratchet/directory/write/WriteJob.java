@@ -3,8 +3,12 @@ package dev.ratchet.directory.write;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Provenance;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Counters;
+import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
@@ -13,6 +17,7 @@ import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -134,6 +139,23 @@ final class WriteJob {
           .forEach(term -> judged.add(term.attr().type()));
     }
     return judged;
+  }
+
+  /** See {@link Provenance#wholeSets}. */
+  List<String> wholeSets() {
+    List<String> sets = new ArrayList<>(0);
+    for (Mod mod : update instanceof ParsedWrite.Modify ? update.mods() : List.<Mod>of()) {
+      String name = mod.attr().name();
+      boolean members = MemberKind.of(name) != null;
+      boolean replaces = mod.kind() == Mod.Kind.REPLACE || mod.values().isEmpty();
+      if (!sets.contains(name)
+          && (replaces
+              ? members || Edit.perValue(name)
+              : members && assertion != null && DependentEdits.readBy(this).test(mod.attr().type()))) {
+        sets.add(name);
+      }
+    }
+    return sets;
   }
 
   /** A new set of the {@link Counters} that the owner steps by this write. */

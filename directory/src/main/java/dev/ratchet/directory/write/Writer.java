@@ -157,7 +157,7 @@ public final class Writer implements AutoCloseable {
     if (!change.control()) {
       pauses.changeMadeAt(change.stamp().timeMillis());
       lateWrites.journaled(usn, change);
-      dates.journaled(change);
+      dates.journaled(change, replica.timeMillis());
       if (change.weight() >= LargeWritePace.LARGE_BYTES && !tail.expects(change)) {
         largeWrites.arrived(change.weight());
       }
@@ -177,6 +177,7 @@ public final class Writer implements AutoCloseable {
   /** The same for a backlog's changes up to a USN. Writes are checked again once it is applied. */
   public void journaledInBulk(long lastUsn) {
     lateWrites.journaledInBulk(lastUsn);
+    dates.journaledInBulk(replica.timeMillis());
     tail.addInBulk(lastUsn);
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.PasswordDate;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.model.Stamp;
@@ -129,7 +130,7 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
           && cameAfterPassword(key.stamp(), current)
           && now - key.stamp().timeMillis()
               < Math.clamp(
-                  (now - Account.passwordVersion(current)) / 2, TOGETHER_MILLIS, MOST_AHEAD_MILLIS)
+                  (now - PasswordDate.millisOf(current)) / 2, TOGETHER_MILLIS, MOST_AHEAD_MILLIS)
           && given.stream()
               .filter(mod -> mod.attr().type().equals(Types.USER_PASSWORD))
               .reduce((_, last) -> last)

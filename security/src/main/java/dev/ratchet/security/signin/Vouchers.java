@@ -2,7 +2,7 @@ package dev.ratchet.security.signin;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.security.policy.Account;
+import dev.ratchet.directory.entry.PasswordDate;
 import dev.ratchet.security.policy.CertificateRule;
 import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.policy.Configuration;
@@ -44,7 +44,7 @@ public record Vouchers(Directory directory, Configuration configuration, Instant
   public Vouched of(KerberosExchange.Ticket ticket) {
     if (!(AccountName.ofPrincipal(ticket.principal(), directory) instanceof Entry account)) {
       return new Vouched(null, "no single account has its name");
-    } else if (ticket.provedMillis() / 1000 < Account.passwordVersion(account) / 1000) {
+    } else if (ticket.provedMillis() / 1000 < PasswordDate.millisOf(account) / 1000) {
       return new Vouched(account, "older than the password");
     }
     boolean expired = Bar.EXPIRED.holds(account, configuration, clock.millis());

@@ -1,0 +1,23 @@
+package dev.ratchet.directory.entry;
+
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.schema.Types;
+import java.util.List;
+
+/**
+ * When an account's passwords were last written. Their version says so, unless a conditional write
+ * gave them a low one. That write stamps a mark as well, which never has a value.
+ */
+public final class PasswordDate {
+  private static final String MARK = Types.BAR_MARK.name() + ";x-password";
+
+  private PasswordDate() {}
+
+  public static long millisOf(Entry account) {
+    return Math.max(account.version(Types.USER_PASSWORD.name()), account.version(MARK));
+  }
+
+  public static Edit mark(Entry account, long millis) {
+    return new Edit.Restate(MARK, Math.max(account.version(MARK) + 1, millis), List.of());
+  }
+}
