@@ -23,6 +23,7 @@ import dev.ratchet.simulator.world.SimSession;
 import dev.ratchet.simulator.world.Violation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -388,6 +389,19 @@ class OwnerHistoriesTest {
 
     assertThat(story.server("A").held().get(plain.index())).isFalse();
     assertThat(write.journaled(story.cluster.world.facts)).isNull();
+  }
+
+  @Test
+  void theSmallerPartOfASplitSiteDoesNotAnswerForIt() {
+    Story story = Story.inSites(6, 2);
+    story.network("ABCE DF");
+    story.seconds(15);
+    Fact beyond = story.save("D");
+    CompletableFuture<Boolean> heardAll = new CompletableFuture<>();
+    story.server("C").replica().catchUp(heardAll::complete);
+    story.until(heardAll::isDone);
+    assertThat(story.server("C").held().get(beyond.index())).isFalse();
+    assertThat(heardAll).isCompletedWithValue(false);
   }
 
   @Test

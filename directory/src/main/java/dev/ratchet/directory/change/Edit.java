@@ -22,8 +22,14 @@ public sealed interface Edit {
   /**
    * Adds or removes one value. Values are told apart by their bytes (objectClass: ignoring ASCII
    * case), so a removal gives the stored spelling. Format 1 has it only for {@link #perValue} sets.
+   *
+   * @param version set if it is not the change's, which needs format 5
    */
-  record Value(String attribute, byte[] value, boolean present) implements Edit {}
+  record Value(String attribute, byte[] value, boolean present, @Nullable Long version) implements Edit {
+    public Value(String attribute, byte[] value, boolean present) {
+      this(attribute, value, present, null);
+    }
+  }
 
   /** A value that a rename adds for the sake of its name. It goes when another name wins. */
   record NamingValue(String attribute, byte[] value) implements Edit {
@@ -46,7 +52,7 @@ public sealed interface Edit {
   /**
    * A member value that refers to an entry, and so follows its renames and its deletion.
    *
-   * @param version set where it takes over from a {@link MemberName}, whose version it keeps
+   * @param version set where it takes over from a {@link MemberName}, whose version it keeps, and in a conditional write
    */
   record Member(MemberKind kind, long target, boolean present, @Nullable Long version)
       implements Edit {
@@ -59,8 +65,13 @@ public sealed interface Edit {
    * A memberUid value, or a member value that named no entry when it was written.
    *
    * @param key the normalized value
+   * @param version set if it is not the change's, which needs format 5
    */
-  record MemberName(MemberKind kind, byte[] key, byte[] value, boolean present) implements Edit {}
+  record MemberName(MemberKind kind, byte[] key, byte[] value, boolean present, @Nullable Long version) implements Edit {
+    public MemberName(MemberKind kind, byte[] key, byte[] value, boolean present) {
+      this(kind, key, value, present, null);
+    }
+  }
 
   /**
    * Goes with removals of values that have other spellings, and says under which rule: see {@code
@@ -80,6 +91,8 @@ public sealed interface Edit {
         switch (this) {
           case Restate restate -> Long.valueOf(restate.version());
           case Member member -> member.version();
+          case MemberName name -> name.version();
+          case Value value -> value.version();
 
           default -> null;
         };

@@ -42,6 +42,8 @@ public final class Payload {
   private static final int EARLIER_MEMBER = 8;
   private static final int REMOVED_SPELLINGS = 220;
   private static final int SEEN_MOVES = 221;
+  private static final int EARLIER_VALUE = 222;
+  private static final int EARLIER_MEMBER_NAME = 223;
 
   private static final List<Op.HeldName.Event> EVENTS = List.of(Op.HeldName.Event.values());
 
@@ -97,8 +99,14 @@ public final class Payload {
       case Op.HideTree hide -> hide.isListed();
       case Op.HeldName held -> held.event() == Op.HeldName.Event.FIRST_RENAME;
       case Op.Rename rename -> rename.given() != null;
+      case Op.Modify modify -> modify.edits().stream().anyMatch(Payload::isEarlierValue);
       default -> false;
     };
+  }
+
+  private static boolean isEarlierValue(Edit edit) {
+    return (edit instanceof Edit.Value value && value.version() != null)
+        || (edit instanceof Edit.MemberName name && name.version() != null);
   }
 
   private static boolean needsFourthFormat(Op op) {
@@ -266,8 +274,10 @@ public final class Payload {
     switch (edit) {
       case Edit.Replace e ->
           out.unsignedByte(REPLACE).text(e.attribute()).list(e.values(), (v, to) -> to.bytes(v));
-      case Edit.Value e ->
-          out.unsignedByte(VALUE).text(e.attribute()).bytes(e.value()).flag(e.present());
+      case Edit.Value e -> {
+        out.unsignedByte(e.version() == null ? VALUE : EARLIER_VALUE);
+        writeVersion(e.version(), out.text(e.attribute()).bytes(e.value()).flag(e.present()));
+      }
       case Edit.NamingValue e ->
           out.unsignedByte(NAMING_VALUE).text(e.attribute()).bytes(e.value());
       case Edit.Condense e -> e.removals().write(out.unsignedByte(CONDENSE).text(e.attribute()));
@@ -285,16 +295,19 @@ public final class Payload {
       case Edit.Member e -> {
         out.unsignedByte(e.version() == null ? MEMBER : EARLIER_MEMBER);
         out.unsignedByte(e.kind().code()).varLong(e.target()).flag(e.present());
-        if (e.version() instanceof Long version) {
-          out.varLong(version);
-        }
+        writeVersion(e.version(), out);
       }
-      case Edit.MemberName e ->
-          out.unsignedByte(MEMBER_NAME)
-              .unsignedByte(e.kind().code())
-              .bytes(e.key())
-              .bytes(e.value())
-              .flag(e.present());
+      case Edit.MemberName e -> {
+        out.unsignedByte(e.version() == null ? MEMBER_NAME : EARLIER_MEMBER_NAME);
+        out.unsignedByte(e.kind().code()).bytes(e.key()).bytes(e.value()).flag(e.present());
+        writeVersion(e.version(), out);
+      }
+    }
+  }
+
+  private static void writeVersion(@Nullable Long version, ByteWriter out) {
+    if (version != null) {
+      out.varLong(version);
     }
   }
 
@@ -306,7 +319,7 @@ public final class Payload {
     int kind = in.unsignedByte();
     return switch (kind) {
       case REPLACE -> new Edit.Replace(in.text(), in.list(ByteReader::bytes));
-      case VALUE -> new Edit.Value(in.text(), in.bytes(), in.flag());
+      case VALUE, EARLIER_VALUE -> new Edit.Value(in.text(), in.bytes(), in.flag(), kind == VALUE ? null : in.varLong());
       case NAMING_VALUE -> new Edit.NamingValue(in.text(), in.bytes());
       case CONDENSE -> new Edit.Condense(in.text(), Removals.of(in.bytes()));
       case RESTATE -> new Edit.Restate(in.text(), in.varLong(), in.list(ByteReader::bytes));
@@ -318,9 +331,9 @@ public final class Payload {
               in.varLong(),
               in.flag(),
               kind == MEMBER ? null : in.varLong());
-      case MEMBER_NAME ->
+      case MEMBER_NAME, EARLIER_MEMBER_NAME ->
           new Edit.MemberName(
-              MemberKind.ofCode(in.unsignedByte()), in.bytes(), in.bytes(), in.flag());
+              MemberKind.ofCode(in.unsignedByte()), in.bytes(), in.bytes(), in.flag(), kind == MEMBER_NAME ? null : in.varLong());
       default -> throw new MalformedException("unknown edit " + kind + " in a change");
     };
   }

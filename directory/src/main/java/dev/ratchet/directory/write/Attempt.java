@@ -254,16 +254,10 @@ final class Attempt implements Write {
       if (dependent.isTooSoon()) {
         return new Verdict.TooSoon();
       }
-      if (hasLeastVersions(draft)) {
-        LeastVersions least = new LeastVersions(before, checked, job, reads.stamping(), version);
-        version = least.ofChange(placed);
-        placed = least.placed(placed, version);
-        stamp = new Stamp(version, draft.timeMillis(), draft.run(), draft.usn());
-      }
       List<Provenance.Prior> priors =
           new OldValues(reads).moved(overwritten.getFirst().edits(), before, edits, placed);
       overwritten = List.of(new Provenance.Overwritten(0, null, priors));
-      edits = placed;
+      edits = hasLeastVersions(draft) ? new LeastVersions(before, checked, job, reads.stamping(), version).placed(placed) : placed;
     }
     List<Op> ops = resolved.stamped(resolved.ops(edits, draft, number), stamp);
     writer.lateWrites().requireNoRival(job, ops);

@@ -152,7 +152,7 @@ final class DependentEdits {
         addedSince.stream()
             .filter(value -> !values.contains(value))
             .forEach(value -> placed.add(new Edit.Value(name, bytes(value), false)));
-      } else if (edit instanceof Edit.Value(_, byte[] bytes, boolean present)) {
+      } else if (edit instanceof Edit.Value(_, byte[] bytes, boolean present, _)) {
         ByteBuffer value = ByteBuffer.wrap(bytes);
         if (present) {
           values.add(value);

@@ -1,6 +1,7 @@
 package dev.ratchet.directory.write;
 
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.PasswordDate;
 import dev.ratchet.directory.state.AttributeState;
@@ -9,8 +10,13 @@ import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,19 +42,6 @@ final class LeastVersions {
     wasRead = DependentEdits.readBy(job).and(type -> !DependentEdits.hasPlainVersions(type, stamping));
   }
 
-  /** The change's own, which is that of every edit of a single value. */
-  long ofChange(List<Edit> edits) {
-    boolean anyRead = false;
-    long seen = plan.memberVersions().stream().max(Long::compare).orElse(0L);
-    for (Edit edit : edits) {
-      if (setOf(edit) instanceof String name) {
-        anyRead |= wasRead.test(type(name));
-        seen = Math.max(seen, seenUnder(edit, name));
-      }
-    }
-    return anyRead ? above(seen) : clockVersion;
-  }
-
   /** The attribute of which an edit adds or removes one value. */
   static @Nullable String setOf(Edit edit) {
     return edit instanceof Edit.Value value
@@ -56,38 +49,68 @@ final class LeastVersions {
         : MemberValue.of(edit) instanceof MemberValue member ? member.kind().attribute() : null;
   }
 
-  /** A key or a class has one stored form. Any other value must also end its other spellings. */
-  private long seenUnder(Edit edit, String name) {
-    if (!(edit instanceof Edit.Value(_, byte[] value, _))
-        || !Edit.perValue(name)
-        || !(before.state().attribute(name) instanceof StampedValues set)) {
-      return before.version(name);
-    }
-    long hash = set.hash(value);
-    return set.elements().stream()
-        .filter(each -> set.hash(each.value()) == hash)
-        .mapToLong(each -> each.stamp().version())
-        .reduce(Math.max(set.condensed().highestVersion(), set.replaced() instanceof Stamp floor ? floor.version() : 0), Math::max);
-  }
-
-  /** The edits, with a version of its own for each replace that is not to have the change's. */
-  List<Edit> placed(List<Edit> edits, long changeVersion) {
+  /** The same edits in the same places, and then any mark that they need. */
+  List<Edit> placed(List<Edit> edits) {
     boolean movesAccount =
         edits.stream()
             .anyMatch(edit -> edit instanceof Edit.Replace it && isOfAccount(type(it.attribute())) && wasRead.test(type(it.attribute())));
+    Map<String, Long> sets = seenInSets(edits);
     List<Edit> placed = new ArrayList<>();
+    List<Edit> marks = new ArrayList<>(0);
     for (Edit edit : edits) {
-      if (edit instanceof Edit.Replace(String name, List<byte[]> values)) {
-        long version = versionOf(name, movesAccount);
-        placed.add(version == changeVersion ? edit : new Edit.Restate(name, version, values));
-        if (version != clockVersion && name.equals(Types.USER_PASSWORD.name())) {
-          placed.add(PasswordDate.mark(before, clockVersion));
+      if (setOf(edit) instanceof String name && sets.get(name) instanceof Long seen) {
+        placed.add(at(above(seen), edit));
+      } else if (edit instanceof Edit.Replace(String name, List<byte[]> values)
+          && versionOf(name, movesAccount) < clockVersion) {
+        placed.add(new Edit.Restate(name, versionOf(name, movesAccount), values));
+        if (name.equals(Types.USER_PASSWORD.name())) {
+          marks.add(PasswordDate.mark(before, clockVersion));
         }
       } else {
         placed.add(edit);
       }
     }
+    placed.addAll(marks);
     return placed;
+  }
+
+  /** The highest version under the edits of each set that the condition read. */
+  private Map<String, Long> seenInSets(List<Edit> edits) {
+    long underMembers = plan.memberVersions().stream().max(Long::compare).orElse(0L);
+    Map<String, Long> seen = new HashMap<>();
+    edits.stream()
+        .filter(edit -> setOf(edit) instanceof String name && wasRead.test(type(name)))
+        .collect(Collectors.groupingBy(edit -> Objects.requireNonNull(setOf(edit))))
+        .forEach((name, own) -> seen.put(name, MemberKind.of(name) == null ? seenUnder(own, name) : underMembers));
+    for (Edit edit : edits) {
+      if (edit instanceof Edit.RemovedSpellings removals) {
+        // They have the change's version, and would end a value that came with a lower one.
+        seen.remove(removals.attribute());
+      }
+    }
+    return seen;
+  }
+
+  /** A key or a class has one stored form. Any other value must also end its other spellings. */
+  private long seenUnder(List<Edit> edits, String name) {
+    if (!Edit.perValue(name) || !(before.state().attribute(name) instanceof StampedValues set)) {
+      return before.version(name);
+    }
+    Set<Long> edited = edits.stream().map(edit -> set.hash(((Edit.Value) edit).value())).collect(Collectors.toSet());
+    long floor = set.replaced() instanceof Stamp replaced ? replaced.version() : 0;
+    return set.elements().stream()
+        .filter(each -> edited.contains(set.hash(each.value())))
+        .mapToLong(each -> each.stamp().version())
+        .reduce(Math.max(set.condensed().highestVersion(), floor), Math::max);
+  }
+
+  private static Edit at(long version, Edit edit) {
+    return switch (edit) {
+      case Edit.Value it -> new Edit.Value(it.attribute(), it.value(), it.present(), version);
+      case Edit.Member it -> new Edit.Member(it.kind(), it.target(), it.present(), version);
+      case Edit.MemberName it -> new Edit.MemberName(it.kind(), it.key(), it.value(), it.present(), version);
+      default -> edit;
+    };
   }
 
   /** What the server writes along with a password, such as its keys, must win or lose with it. */

@@ -1,6 +1,7 @@
 package dev.ratchet.replication.offsite;
 
 import dev.ratchet.model.Format;
+import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
@@ -48,6 +49,10 @@ final class ClusterCatchUp {
     boolean direct;
 
     boolean spread;
+
+    /** Whether it is not known yet if this server shows all that its site has acknowledged. */
+    boolean awaitsSite;
+
     boolean leftTree;
     boolean gathered;
 
@@ -121,13 +126,15 @@ final class ClusterCatchUp {
   /**
    * Nothing in this journal after {@code savedUsn} can have been acknowledged on this server's
    * word.
+   *
+   * @param site calls back with true once this server shows all that its site has acknowledged
    */
-  void advance(boolean twoSites, long savedUsn) {
+  void advance(boolean twoSites, long savedUsn, Consumer<SessionWaiter> site) {
     if (log.durableUsn() != syncedUsn || log.lastUsn() == syncedUsn) {
       syncedUsn = log.durableUsn();
       syncedAt = self.now();
     }
-    direct.removeIf(wave -> advance(wave, savedUsn));
+    direct.removeIf(wave -> advance(wave, savedUsn, site));
     if (own == null && next.isEmpty() && open.isEmpty() && waves.isEmpty()) {
       return;
     }
@@ -141,7 +148,7 @@ final class ClusterCatchUp {
         finishWith(Set.of(self.settings().site()));
       }
     }
-    open.values().removeIf(wave -> advance(wave, savedUsn));
+    open.values().removeIf(wave -> advance(wave, savedUsn, site));
     if (own != null) {
       conclude(own);
     }
@@ -152,13 +159,13 @@ final class ClusterCatchUp {
   }
 
   /** Returns whether this server's part is over. */
-  private boolean advance(Wave wave, long savedUsn) {
+  private boolean advance(Wave wave, long savedUsn, Consumer<SessionWaiter> site) {
     Position name = wave.name;
     boolean isNew = !wave.spread;
     if (isNew) {
       wave.spread = true;
       if (self.isServing()) {
-        wave.sites.add(self.settings().site());
+        nameOwnSite(wave, site);
       }
       for (Peer peer : peers.active()) {
         if (!wave.direct && peer.isInTree() && !peer.equals(wave.asker)) {
@@ -176,13 +183,13 @@ final class ClusterCatchUp {
     if (wave.asker == null && wave.awaited.isEmpty() && !wave.leftTree) {
       askMissedSites(wave);
     }
-    wave.gathered = wave.awaited.isEmpty();
+    boolean hangs = self.now() - syncedAt > self.timing().reach();
+    wave.gathered = wave.awaited.isEmpty() && (hangs || !waitsForOwnSite(wave));
     if (wave.gathered && wave.asker instanceof Peer asker) {
       asker.outbound().hurry();
       // A server whose disk hangs could deliver nothing.
       asker.send(
-          self.now() - syncedAt > self.timing().reach()
-              ? new Gathered(name, 0, List.of(), wave.blocked)
+          hangs ? new Gathered(name, 0, List.of(), wave.blocked)
               : new Gathered(
                   name,
                   wave.relaysUnshown ? log.lastUsn() : savedUsn,
@@ -193,6 +200,34 @@ final class ClusterCatchUp {
       asker.send(new Gather(name));
     }
     return wave.gathered || self.reached(wave.dueAt);
+  }
+
+  /** The smaller part of a split site may lack what the larger has saved, and must not name it. */
+  private void nameOwnSite(Wave wave, Consumer<SessionWaiter> site) {
+    // Safety rule: owner-hears-sites.
+    SessionWaiter naming =
+        current -> {
+          wave.awaitsSite = false;
+          if (current) {
+            wave.sites.add(self.settings().site());
+          }
+          self.again();
+        };
+    wave.awaitsSite = true;
+    if (wave.asker == null) {
+      // Its callers wait for their own site themselves.
+      naming.finish(true);
+    } else {
+      site.accept(naming);
+    }
+  }
+
+  /** Only the server at which the wave enters a site waits, and any mate's word will do. */
+  private boolean waitsForOwnSite(Wave wave) {
+    return wave.awaitsSite
+        && wave.asker instanceof Peer asker
+        && !asker.isLocal()
+        && !wave.sites.contains(self.settings().site());
   }
 
   /**

@@ -26,6 +26,7 @@ import dev.ratchet.replication.wire.Message.Relayed;
 import dev.ratchet.replication.wire.Message.WanNews;
 import dev.ratchet.replication.wire.Message.WayOut;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run's part in getting its site's changes into a second site. */
@@ -137,8 +138,9 @@ public final class OffSite {
    * Tells the applier how far it may show. Comes after all that adds to the journal.
    *
    * @param joined whether the gate has its answers, so that this server takes part in the tree
+   * @param site calls back with true once this server shows all that its site has acknowledged
    */
-  public void advance(boolean joined) {
+  public void advance(boolean joined, Consumer<SessionWaiter> site) {
     // Safety rule: saved-off-site.
     listens = joined && savesInTwoSites();
     if (listens) {
@@ -159,7 +161,7 @@ public final class OffSite {
       lastWrites.advance(ways.flow().moves());
     }
     refresh.advance(savesInTwoSites() && !isolation.isAlone());
-    catchUp.advance(savesInTwoSites(), Math.clamp(allowedUsn, applier.appliedUsn(), log.lastUsn()));
+    catchUp.advance(savesInTwoSites(), Math.clamp(allowedUsn, applier.appliedUsn(), log.lastUsn()), site);
     advancePace();
   }
 

@@ -77,10 +77,20 @@ public final class Site implements Pacing {
       // all that the gate fetched. The gate waits for the journal as it is now, and no further.
       leases.heads.endTurn();
     }
-    offSite.advance(joined);
+    offSite.advance(joined, this::speakForSite);
     leases.advance();
     tempo.measure(leases.mates.addresses().size(), offSiteMillis());
     offSite.advanceRounds();
+  }
+
+  private void speakForSite(SessionWaiter waiter) {
+    if (lacksQuorum() || answersWithoutLeases()) {
+      waiter.finish(false);
+    } else if (isCurrent()) {
+      waiter.finish(true);
+    } else {
+      awaitCurrent(waiter);
+    }
   }
 
   /** Called with the journal sealed. */
