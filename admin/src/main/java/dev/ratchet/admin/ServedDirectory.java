@@ -10,6 +10,7 @@ import dev.ratchet.admin.http.WaitingClient;
 import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.security.Security;
@@ -28,10 +29,26 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
     Object from(Directory directory) throws IOException;
   }
 
-  /** Like an LDAP read, it shows every write that the site has acknowledged. */
+  /** Like an LDAP read, it shows every write that the site has acknowledged, and only what the whole site shows. */
   Object read(Read read) throws IOException {
     replicas.awaitCurrent();
-    return readAsItStands(read);
+    return readAsItStands(directory -> {
+      Object answer = read.from(directory);
+      requireCommon(server.handle().orElseThrow(HttpRefusal::notServing), directory);
+      return answer;
+    });
+  }
+
+  private static void requireCommon(ReplicaHandle run, Directory directory) {
+    Dependence all = directory.dependence(run.commonUsn());
+    all.onEverything();
+    if (all.usn() > run.commonUsn()) {
+      CompletableFuture<Boolean> common = new CompletableFuture<>();
+      run.awaitCommon(all.usn(), common::complete);
+      if (!Replicas.await(common)) {
+        throw new HttpRefusal(504, "the rest of this site does not show the result yet");
+      }
+    }
   }
 
   /** It is answered only past the gate and under an unchanged token. */

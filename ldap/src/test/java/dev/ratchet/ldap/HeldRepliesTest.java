@@ -14,6 +14,8 @@ import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchScope;
+import com.unboundid.ldap.sdk.controls.ContentSyncRequestControl;
+import com.unboundid.ldap.sdk.controls.ContentSyncRequestMode;
 import com.unboundid.ldap.sdk.controls.ProxiedAuthorizationV2RequestControl;
 import java.util.Arrays;
 import java.util.List;
@@ -200,6 +202,22 @@ class HeldRepliesTest extends OneClinic {
       assertThat(connection.processExtendedOperation("1.3.6.1.4.1.4203.1.11.3").getValue())
           .satisfies(who -> assertThat(who == null ? "" : who.stringValue()).isEmpty());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theEarlyEntriesOfALongSearchOrAFeedWaitToo(boolean feed) throws Exception {
+    admin.modify(user(20), new Modification(ModificationType.REPLACE, "title", "early " + feed));
+    SearchRequest all = new SearchRequest(BASE, SearchScope.SUB, "(objectClass=*)");
+    if (feed) {
+      all.addControl(new ContentSyncRequestControl(ContentSyncRequestMode.REFRESH_ONLY));
+    }
+
+    assertThatExceptionOfType(LDAPSearchException.class)
+        .isThrownBy(() -> admin.search(all))
+        .satisfies(busy -> assertThat(busy.getSearchEntries()).noneMatch(entry -> entry.getDN().equals(user(20))));
+    clinic.replica.siteCatchesUp = true;
+    assertThat(admin.search(all).getSearchEntry(user(20)).getAttributeValue("title")).isEqualTo("early " + feed);
   }
 
   private static Request search(String filter, String... attributes) {

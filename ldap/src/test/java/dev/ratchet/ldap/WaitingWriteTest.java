@@ -86,6 +86,24 @@ class WaitingWriteTest extends OneClinic {
     assertThat(admin.getEntry(user(2)).getAttributeValue("title")).isEqualTo("newer");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"member", "memberUid", "sshPublicKey"})
+  void norAnAddToASetThatWasReplacedSince(String attribute) throws Exception {
+    String dn = "cn=" + attribute + "," + Clinic.BASE;
+    admin.add("dn: " + dn, "objectClass: groupOfNames", "objectClass: extensibleObject", "member: " + user(9));
+    try (LDAPConnection job = clinic.admin()) {
+      var older = new Modification(ModificationType.ADD, attribute, user(10));
+      var answer = job.asyncModify(new ModifyRequest(dn, set("mail", attribute + "@z"), older), null);
+      OwnerRequest held = first.join();
+      Thread.sleep(GIVING_UP_MILLIS);
+      admin.modify(dn, set(attribute, user(11)));
+      held.runHere();
+
+      assertThat(answer.get().getResultCode()).isEqualTo(ResultCode.UNAVAILABLE);
+    }
+    assertThat(admin.getEntry(dn).getAttributeValues(attribute)).containsExactly(user(11));
+  }
+
   @Test
   void itsOwnEarlierWritesAreNotNewer() throws Exception {
     List<ProtocolOp> requests = new ArrayList<>(List.of(replace(user(3), "mail", "own@x")));

@@ -158,7 +158,7 @@ final class EncodedChanges {
       if (edit instanceof Edit.SeenMoves moves) {
         FormerNames.keysOf(moves, stamp, addKey);
       } else if (edit instanceof Edit.MemberName named) {
-        edit(new NamedEdit(op.id(), named, stamp));
+        edit(new NamedEdit(op.id(), named, named.stampIn(stamp)));
         if (named.kind().namesEntries()) {
           referrers.add(op.id());
         }

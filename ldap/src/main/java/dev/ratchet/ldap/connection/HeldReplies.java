@@ -89,7 +89,7 @@ final class HeldReplies {
       dependence.onEverything();
     }
     long usn = dependence.usn();
-    if (usn <= run.replica.commonUsn() || BLIND.contains(reply.code)) {
+    if (usn <= run.replica.commonUsn() || !waitsForSite(reply)) {
       answerInTurn(request, reply, mark);
       return;
     }
@@ -194,6 +194,14 @@ final class HeldReplies {
     if (request.operation == RequestKind.BIND) {
       session.become(Caller.ANONYMOUS);
     }
+    return notShown();
+  }
+
+  static boolean waitsForSite(LdapReply reply) {
+    return !BLIND.contains(reply.code);
+  }
+
+  static LdapReply notShown() {
     return new LdapReply(ResultCode.BUSY, "the rest of this site does not show the result yet");
   }
 }

@@ -3,6 +3,7 @@ package dev.ratchet.ldap.connection;
 import static java.util.concurrent.CompletableFuture.runAsync;
 
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.ldap.capacity.Overload;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.operation.Search;
@@ -67,13 +68,22 @@ final class LongSearches {
     sliceWasLast = false;
   }
 
-  /** Takes a search that has just left the network thread. */
-  void add(Search search) {
+  /** Takes a search that has just left the network thread. Any entries follow {@code mark}. */
+  void add(Search search, int mark) {
+    BerWriter out = connection.outbox().writer();
     if (search.neverEnds() && waiting.stream().filter(Search::neverEnds).count() == MAX_FEEDS) {
       end(search, ResultCode.ADMIN_LIMIT_EXCEEDED, "a connection can keep " + MAX_FEEDS + " feeds");
     } else if (search.waitsForDisk()) {
       startSlice(search);
+    } else if (mark != out.nextMark() && !isCommon(everything())) {
+      byte[] first = out.take(mark);
+      BerWriter entries = new BerWriter(first.length);
+      int start = entries.nextMark();
+      entries.raw(first, 0, first.length);
+      slicing = search;
+      awaitSite(search, entries, start, null, everything());
     } else {
+      session.replies.sendInTurn(mark);
       waiting.addFirst(search);
       continueNext();
     }
@@ -122,14 +132,48 @@ final class LongSearches {
       long now = System.nanoTime();
       search.request.timeline.enter(
           search.waitsForDisk() ? RequestStage.DISK : RequestStage.WORK, now);
+      Dependence dependence = run.dependence();
+      boolean watchesItself = search.waitsForDisk() || search.metLargeRecord();
       LdapReply reply =
           search.waitsForDisk() && session.isShed(search.request, queuedAt, now)
               ? new LdapReply(ResultCode.BUSY, Overload.REFUSAL)
-              : search.runSlice(entries);
-      session.resume(search.request, () -> sliceDone(search, entries, mark, reply));
+              : dependence.watch(() -> search.runSlice(entries));
+      if (watchesItself || dependence.mayGrowByGroups()) {
+        // Long lists of members take other ways to their names.
+        dependence.onEverything();
+      }
+      // A result takes its last entries along as it waits.
+      if (entries.size() == 0 || (reply != null && HeldReplies.waitsForSite(reply)) || isCommon(dependence)) {
+        session.resume(search.request, () -> sliceDone(search, entries, mark, reply));
+      } else {
+        awaitSite(search, entries, mark, reply, dependence);
+      }
     } catch (RuntimeException | Error e) {
       connection.post(() -> connection.fail(e));
     }
+  }
+
+  /** No entry leaves before the whole site shows what it rests on. */
+  private void awaitSite(Search search, BerWriter entries, int mark, @Nullable LdapReply reply, Dependence dependence) {
+    search.request.timeline.enter(RequestStage.SITE_ROUND);
+    run.replica.awaitCommon(
+        dependence.usn(),
+        common -> session.resume(search.request, () -> {
+          if (!common) {
+            entries.remove(mark);
+          }
+          sliceDone(search, entries, mark, common ? reply : HeldReplies.notShown());
+        }));
+  }
+
+  private Dependence everything() {
+    Dependence all = run.dependence();
+    all.onEverything();
+    return all;
+  }
+
+  private boolean isCommon(Dependence dependence) {
+    return dependence.usn() <= run.replica.commonUsn();
   }
 
   private void sliceDone(Search search, BerWriter entries, int mark, @Nullable LdapReply reply) {

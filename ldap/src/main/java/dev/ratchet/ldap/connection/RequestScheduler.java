@@ -409,7 +409,7 @@ final class RequestScheduler implements ClientSession {
     int mark = out.nextMark();
     LdapReply reply = search.runQuickly(out);
     if (reply == null) {
-      longSearches.add(search);
+      longSearches.add(search, mark);
     } else {
       answer(search, reply, mark);
     }

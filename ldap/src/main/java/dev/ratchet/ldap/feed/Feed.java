@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.published.Dependence;
+import dev.ratchet.directory.storage.RowWatch;
 import dev.ratchet.directory.sync.Baseline;
 import dev.ratchet.directory.sync.ChangedEntries;
 import dev.ratchet.directory.sync.DisplacedNames;
@@ -135,6 +137,7 @@ public final class Feed {
 
   /** Works until the deadline. Returns the result, or null if the search goes on. */
   public @Nullable LdapReply advance(BerWriter out, long deadline) throws LDAPException {
+    FeedPass listing = pass != null && pass.whole() ? pass : null;
     try {
       return work(out, deadline);
     } catch (LDAPException e) {
@@ -143,6 +146,12 @@ public final class Feed {
       throw openLdap != null && e.getResultCode().equals(ResultCode.E_SYNC_REFRESH_REQUIRED)
           ? new LDAPException(ResultCode.UNAVAILABLE, e.getMessage())
           : e;
+    } finally {
+      // Only amid a whole result does it say nothing of the entries that it leaves out.
+      if ((listing == null || !listing.equals(pass) || !listing.whole())
+          && RowWatch.CURRENT.orElse(RowWatch.NONE) instanceof Dependence dependence) {
+        dependence.onEverything();
+      }
     }
   }
 

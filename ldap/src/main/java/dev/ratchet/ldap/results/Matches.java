@@ -5,6 +5,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.storage.RowWatch;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.security.access.ReadAccess;
 import java.util.function.Consumer;
@@ -93,7 +94,12 @@ public final class Matches {
       putBack = NONE;
       return cursor.again(id);
     }
-    return sorted == null ? cursor.next() : sorted.next(access);
+    Entry next = sorted == null ? cursor.next() : sorted.next(access);
+    if (next != null) {
+      // A scan does not ask the store for single entries.
+      RowWatch.CURRENT.orElse(RowWatch.NONE).read(next.id());
+    }
+    return next;
   }
 
   /** See {@link Cursor#read}. The entry is the one that {@link #next} just returned. */

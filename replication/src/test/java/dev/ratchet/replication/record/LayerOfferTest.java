@@ -35,6 +35,18 @@ class LayerOfferTest {
     }
   }
 
+  @Test
+  void aHeadKeepsAnIntentOnlyUntilItHasTheChange() {
+    Change change = new Change(new Stamp(1, 1, new RunId(2, 2), 7), 0, false, new byte[9]);
+    Stamp own = new Stamp(0, 1, ORIGIN, 7);
+    LayerHead open = LayerHead.of(List.of(new Change(own, 6, true, new Control.Intent(own, change).encode())));
+    LayerHead made = LayerHead.of(List.of(change));
+
+    assertThat(open.controls()).hasSize(1);
+    assertThat(open.then(made).controls()).isEmpty();
+    assertThat(made.then(open).controls()).isEmpty();
+  }
+
   private static LayerOffer offer(LayerHead head) {
     return new LayerOffer(
         new Position(ORIGIN, 12),
