@@ -41,6 +41,7 @@ public final class Peer {
   private TreeRole theirRole = TreeRole.NONE;
   private TreeRole myRole = TreeRole.NONE;
   private Questions.@Nullable Open echo;
+  private Questions.@Nullable Open holding;
   private boolean neighbour;
   private boolean closed;
   private boolean holdsSeedSlot;
@@ -48,6 +49,7 @@ public final class Peer {
   private long sightedUsn = -1;
   private long heardAt;
   private long heardAwakeAt;
+  private long wholeMessageAt;
   private long sentAt;
   private long neededAt;
   private OptionalLong roundTrip = OptionalLong.empty();
@@ -77,6 +79,7 @@ public final class Peer {
     theirPulse = hello.pulse();
     durableUsn = theirPulse.durableUsn();
     heardAt = self.now();
+    wholeMessageAt = self.now();
     sentAt = self.now();
     neededAt = self.now();
     inbound = new InboundReplication(self, log, this);
@@ -166,6 +169,7 @@ public final class Peer {
 
   void heard(Message message) {
     heard();
+    wholeMessageAt = heardAt;
     if (message instanceof Pulse pulse) {
       theirPulse = pulse;
       reportedDurable(pulse.durableUsn());
@@ -250,6 +254,18 @@ public final class Peer {
 
   public long silentMillis() {
     return self.now() - heardAt;
+  }
+
+  /** How long one message has been arriving, which holds up all that the peer has sent since. */
+  public long arrivingMillis() {
+    return heardAt - wholeMessageAt;
+  }
+
+  /** Has the peer pull and confirm this journal up to a USN, one question at a time. */
+  public void askToHold(long usn) {
+    if (outbound.heldUsn() < usn && (holding == null || holding.reply != null)) {
+      holding = questions.ask(usn, Message.Proof.DURABLE);
+    }
   }
 
   /** Its silence, less the time for which this server was itself frozen. */

@@ -31,17 +31,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterCatchUp {
 
-  private static final long UNANSWERED = -1;
 
   /** This server's part in a wave. It is kept until it is due, so that no circle repeats it. */
   private static final class Wave {
     final Position name;
     final @Nullable Peer asker;
     final long dueAt;
-    final Map<Peer, Long> awaited = new HashMap<>();
+    final Set<Peer> asked = new HashSet<>();
 
-    /** When each neighbour in another site was asked, until it says that the wave has come. */
-    final Map<Peer, Long> unacknowledged = new HashMap<>();
+    /** The answers whose changes have yet to come. */
+    final Map<Peer, Gathered> answers = new LinkedHashMap<>();
 
     final Set<String> sites = new TreeSet<>();
 
@@ -67,6 +66,10 @@ final class ClusterCatchUp {
       this.asker = asker;
       this.dueAt = dueAt;
     }
+
+    boolean hasAll() {
+      return asked.isEmpty() && answers.isEmpty();
+    }
   }
 
   private final LocalRun self;
@@ -75,6 +78,10 @@ final class ClusterCatchUp {
   private final Peers peers;
   private final Map<Position, Wave> waves = new LinkedHashMap<>();
   private final Map<Position, Wave> open = new LinkedHashMap<>();
+
+  /** When each server in another site was first asked, until it says that some wave has come. */
+  private final Map<Peer, Long> unacknowledged = new HashMap<>();
+
   private final List<Wave> direct = new ArrayList<>();
   private final List<WaveWaiter> next = new ArrayList<>();
   private final List<WaveWaiter> current = new ArrayList<>();
@@ -96,12 +103,14 @@ final class ClusterCatchUp {
   }
 
   void received(Peer peer, Gather gather) {
+    if (open.containsKey(gather.wave())) {
+      unacknowledged.remove(peer);
+    }
     if (peer.run().equals(gather.wave().run()) && !peer.isInTree()) {
       Wave part = new Wave(gather.wave(), peer, self.now() + self.timing().question());
       part.direct = true;
       direct.add(part);
     } else if (waves.get(gather.wave()) instanceof Wave wave) {
-      wave.unacknowledged.remove(peer);
       peer.send(nothing(gather.wave()));
     } else {
       join(gather.wave(), peer);
@@ -109,9 +118,9 @@ final class ClusterCatchUp {
   }
 
   void received(Peer peer, Gathered answer) {
-    if (open.get(answer.wave()) instanceof Wave wave
-        && wave.awaited.replace(peer, answer.lastUsn()) != null) {
-      wave.sites.addAll(answer.sites());
+    unacknowledged.remove(peer);
+    if (open.get(answer.wave()) instanceof Wave wave && wave.asked.remove(peer)) {
+      wave.answers.put(peer, answer);
       wave.blocked |= answer.blocked();
     }
   }
@@ -134,6 +143,7 @@ final class ClusterCatchUp {
       syncedUsn = log.durableUsn();
       syncedAt = self.now();
     }
+    unacknowledged.keySet().removeIf(Peer::isClosed);
     direct.removeIf(wave -> advance(wave, savedUsn, site));
     if (own == null && next.isEmpty() && open.isEmpty() && waves.isEmpty()) {
       return;
@@ -174,17 +184,13 @@ final class ClusterCatchUp {
       }
     }
     // The wave goes on without a quiet neighbour, and may then miss sites.
-    wave.awaited
-        .entrySet()
-        .removeIf(entry ->
-            entry.getValue() == UNANSWERED
-                ? goesOnWithout(entry.getKey(), wave)
-                : holds(entry.getKey(), entry.getValue(), wave));
-    if (wave.asker == null && wave.awaited.isEmpty() && !wave.leftTree) {
+    wave.answers.entrySet().removeIf(entry -> holds(entry.getKey(), entry.getValue(), wave));
+    wave.asked.removeIf(peer -> goesOnWithout(peer, wave));
+    if (wave.asker == null && wave.hasAll() && !wave.leftTree) {
       askMissedSites(wave);
     }
     boolean hangs = self.now() - syncedAt > self.timing().reach();
-    wave.gathered = wave.awaited.isEmpty() && (hangs || !waitsForOwnSite(wave));
+    wave.gathered = wave.hasAll() && (hangs || !waitsForOwnSite(wave));
     if (wave.gathered && wave.asker instanceof Peer asker) {
       asker.outbound().hurry();
       // A server whose disk hangs could deliver nothing.
@@ -239,7 +245,7 @@ final class ClusterCatchUp {
       return true;
     }
     boolean blocked =
-        wave.unacknowledged.get(peer) instanceof Long askedAt
+        unacknowledged.get(peer) instanceof Long askedAt
             && self.reached(askedAt + self.timing().question() / 3);
     wave.blocked |= blocked;
     return blocked;
@@ -250,9 +256,12 @@ final class ClusterCatchUp {
     return !peer.isLocal() && peer.format() >= Format.FIFTH;
   }
 
-  private boolean holds(Peer peer, long usn, Wave wave) {
-    boolean held = peer.inbound().need(usn);
-    wave.relaysUnshown |= held && !applier.shows(peer.run(), usn);
+  private boolean holds(Peer peer, Gathered answer, Wave wave) {
+    boolean held = peer.inbound().need(answer.lastUsn());
+    if (held) {
+      wave.sites.addAll(answer.sites());
+      wave.relaysUnshown |= !applier.shows(peer.run(), answer.lastUsn());
+    }
     return held;
   }
 
@@ -262,10 +271,12 @@ final class ClusterCatchUp {
   }
 
   private void ask(Peer peer, Wave wave) {
-    wave.awaited.put(peer, UNANSWERED);
+    if (!unacknowledged.containsKey(peer) || !goesOnWithout(peer, wave)) {
+      wave.asked.add(peer);
+    }
     // An older server on the way back could not pass on that a line was blocked.
     if (acknowledges(peer) && log.ledger().format() >= Format.FIFTH) {
-      wave.unacknowledged.putIfAbsent(peer, self.now());
+      unacknowledged.putIfAbsent(peer, self.now());
     }
     peer.send(new Gather(wave.name));
   }
@@ -278,8 +289,8 @@ final class ClusterCatchUp {
           peers.all().stream()
               .filter(peer -> peer.hello().site().equals(site) && peer.isServing())
               .toList();
-      if (wave.unacknowledged.keySet().containsAll(linked)) {
-        log.ledger().roster().sample(site, linked.size() + 1, self.random()).forEach(peers::reach);
+      if (linked.isEmpty()) {
+        log.ledger().roster().sample(site, 1, self.random()).forEach(peers::reach);
       }
       linked.forEach(peer -> ask(peer, wave));
     }
@@ -297,11 +308,11 @@ final class ClusterCatchUp {
       log.hurryToWitnesses();
     }
     if (wave.gathered && wave.blocked && saveInEachOther(sitesBut(wave.sites))) {
-      finish(WaveWaiter::failed);
+      fail(wave.sites);
     } else if (wave.gathered && applier.appliedUsn() >= showUsn) {
       finishWith(wave.sites);
     } else if (self.reached(wave.dueAt)) {
-      finish(WaveWaiter::failed);
+      fail(wave.sites);
     }
   }
 
@@ -318,6 +329,11 @@ final class ClusterCatchUp {
     finish(waiter -> waiter.caughtUp(missed));
   }
 
+  private void fail(Set<String> heardSites) {
+    Set<String> missed = sitesBut(heardSites);
+    finish(waiter -> waiter.failed(missed));
+  }
+
   private void finish(Consumer<WaveWaiter> answer) {
     current.forEach(answer);
     current.clear();
@@ -328,6 +344,6 @@ final class ClusterCatchUp {
   void abandon() {
     current.addAll(next);
     next.clear();
-    finish(WaveWaiter::failed);
+    fail(Set.of());
   }
 }

@@ -87,6 +87,30 @@ final class RemoteWitnesses {
     if (counted.containsAll(wanted) || isQueued(wanted)) {
       countedAt = peers.clock().awake();
     }
+    if (offSiteUsn < log.lastUsn()) {
+      passFullLines();
+    }
+  }
+
+  /**
+   * A large change on its way here holds up the confirmations behind it. If that is so on every WAN
+   * link of the tree, the witnesses that stand by are asked for theirs.
+   */
+  private void passFullLines() {
+    boolean anyFull = false;
+    for (Peer peer : peers.active()) {
+      if (peer.isInTree() && counts(peer)) {
+        if (peer.arrivingMillis() <= self.timing().quiet()) {
+          return;
+        }
+        anyFull = true;
+      }
+    }
+    if (anyFull) {
+      peers.all().stream()
+          .filter(peer -> !peer.isInTree() && counts(peer))
+          .forEach(peer -> peer.askToHold(log.lastUsn()));
+    }
   }
 
   private void count(List<String> witnesses, long offSiteUsn) {

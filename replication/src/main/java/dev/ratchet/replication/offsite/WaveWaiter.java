@@ -10,7 +10,8 @@ public interface WaveWaiter {
    */
   void caughtUp(Set<String> missedSites);
 
-  void failed();
+  /** It may lack changes of any site. These it has not heard at all. */
+  void failed(Set<String> missedSites);
 
   /** Tells the waiter true only if no site was missed. */
   static WaveWaiter forAllSites(SessionWaiter waiter) {
@@ -21,7 +22,7 @@ public interface WaveWaiter {
       }
 
       @Override
-      public void failed() {
+      public void failed(Set<String> missedSites) {
         waiter.finish(false);
       }
     };

@@ -24,6 +24,7 @@ final class PlainWrites implements WaveWaiter {
   private final Map<String, Long> missedSince = new HashMap<>();
   private boolean underWay;
   private boolean succeeded = true;
+  private long beganAt;
   private long endedAt;
 
   /** How many of the held requests came before the last wave began. */
@@ -59,6 +60,7 @@ final class PlainWrites implements WaveWaiter {
     }
     if (!underWay && isWaveDue(claims)) {
       underWay = true;
+      beganAt = self.now();
       covered = held.size();
       offSite.sendWave(this);
       self.again();
@@ -82,15 +84,20 @@ final class PlainWrites implements WaveWaiter {
 
   @Override
   public void caughtUp(Set<String> missedSites) {
-    missedSince.keySet().retainAll(missedSites);
-    missedSites.forEach(site -> missedSince.putIfAbsent(site, self.now()));
+    note(missedSites);
     long silentFrom = self.now() - self.timing().silence();
     end(offSite.isAlone() || missedSince.values().stream().allMatch(since -> since <= silentFrom));
   }
 
   @Override
-  public void failed() {
+  public void failed(Set<String> missedSites) {
+    note(missedSites);
     end(false);
+  }
+
+  private void note(Set<String> missedSites) {
+    missedSince.keySet().retainAll(missedSites);
+    missedSites.forEach(site -> missedSince.putIfAbsent(site, beganAt));
   }
 
   private void end(boolean success) {
