@@ -29,7 +29,10 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
     Object from(Directory directory) throws IOException;
   }
 
-  /** Like an LDAP read, it shows every write that the site has acknowledged, and only what the whole site shows. */
+  /**
+   * Like an LDAP read, it shows every write that the site has acknowledged, and only what the whole
+   * site shows.
+   */
   Object read(Read read) throws IOException {
     replicas.awaitCurrent();
     return readAsItStands(directory -> {

@@ -215,9 +215,11 @@ class HeldRepliesTest extends OneClinic {
 
     assertThatExceptionOfType(LDAPSearchException.class)
         .isThrownBy(() -> admin.search(all))
-        .satisfies(busy -> assertThat(busy.getSearchEntries()).noneMatch(entry -> entry.getDN().equals(user(20))));
+        .satisfies(busy ->
+            assertThat(busy.getSearchEntries()).noneMatch(entry -> entry.getDN().equals(user(20))));
     clinic.replica.siteCatchesUp = true;
-    assertThat(admin.search(all).getSearchEntry(user(20)).getAttributeValue("title")).isEqualTo("early " + feed);
+    assertThat(admin.search(all).getSearchEntry(user(20)).getAttributeValue("title"))
+        .isEqualTo("early " + feed);
   }
 
   private static Request search(String filter, String... attributes) {

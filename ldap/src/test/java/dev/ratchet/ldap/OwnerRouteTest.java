@@ -90,7 +90,10 @@ class OwnerRouteTest extends OneClinic {
   void anEditorsSwapDoesWithoutAnOwnerThatCannotTakeIt() throws Exception {
     owner.route = OwnerRequest::turnedAway;
     admin.modify(user(6), new Modification(ModificationType.REPLACE, "title", "nurse"));
-    admin.modify(user(6), new Modification(ModificationType.DELETE, "title", "nurse"), new Modification(ModificationType.ADD, "title", "doctor"));
+    admin.modify(
+        user(6),
+        new Modification(ModificationType.DELETE, "title", "nurse"),
+        new Modification(ModificationType.ADD, "title", "doctor"));
     assertThat(admin.getEntry(user(6)).getAttributeValues("title")).containsExactly("doctor");
   }
 

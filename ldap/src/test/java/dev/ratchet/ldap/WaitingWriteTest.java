@@ -90,10 +90,15 @@ class WaitingWriteTest extends OneClinic {
   @ValueSource(strings = {"member", "memberUid", "sshPublicKey"})
   void norAnAddToASetThatWasReplacedSince(String attribute) throws Exception {
     String dn = "cn=" + attribute + "," + Clinic.BASE;
-    admin.add("dn: " + dn, "objectClass: groupOfNames", "objectClass: extensibleObject", "member: " + user(9));
+    admin.add(
+        "dn: " + dn,
+        "objectClass: groupOfNames",
+        "objectClass: extensibleObject",
+        "member: " + user(9));
     try (LDAPConnection job = clinic.admin()) {
       var older = new Modification(ModificationType.ADD, attribute, user(10));
-      var answer = job.asyncModify(new ModifyRequest(dn, set("mail", attribute + "@z"), older), null);
+      var answer =
+          job.asyncModify(new ModifyRequest(dn, set("mail", attribute + "@z"), older), null);
       OwnerRequest held = first.join();
       Thread.sleep(GIVING_UP_MILLIS);
       admin.modify(dn, set(attribute, user(11)));

@@ -111,7 +111,8 @@ public record LayerHead(List<Span> spans, List<Change> controls) {
     }
 
     private void dropEnactedIntents(RunId origin) {
-      if (intents.get(origin) instanceof Deque<Stamp> open && spans.get(origin) instanceof Span made) {
+      if (intents.get(origin) instanceof Deque<Stamp> open
+          && spans.get(origin) instanceof Span made) {
         while (!open.isEmpty() && open.element().originUsn() <= made.lastUsn) {
           controls.remove(open.remove());
         }

@@ -15,7 +15,9 @@ public interface OwnerRequest {
     return false;
   }
 
-  /** Whether it is carried out here if the owner is out of reach, which must then be beyond doubt. */
+  /**
+   * Whether it is carried out here if the owner is out of reach, which must then be beyond doubt.
+   */
   default boolean hasFallback() {
     return false;
   }

@@ -81,7 +81,8 @@ public interface Write {
     /**
      * The owner keeps the write for now. No other check says so.
      *
-     * @param journaled true once its change is the journal's last, or false once its refusal rests on the journal alone
+     * @param journaled true once its change is the journal's last, or false once its refusal rests
+     *     on the journal alone
      */
     record Deferred(CompletableFuture<Boolean> journaled) implements Verdict {}
   }

@@ -533,7 +533,10 @@ class OwnerHistoriesTest {
     RunId run =
         IntStream.range(0, facts.size())
             .mapToObj(index -> facts.get(index).change())
-            .filter(change -> change.control() && Control.decode(change.payload()) instanceof Control.Intent intent && intent.change().stamp().equals(write.change().stamp()))
+            .filter(change ->
+                change.control()
+                    && Control.decode(change.payload()) instanceof Control.Intent intent
+                    && intent.change().stamp().equals(write.change().stamp()))
             .findFirst()
             .orElseThrow()
             .origin();

@@ -81,7 +81,14 @@ class OwnersReachHistoriesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"B, 7, SENT", "F, 7, SENT", "A, 11, CHECKED_ALONE", "B, 11, CHECKED_ALONE", "D, 11, CHECKED_ALONE", "F, 11, CHECKED_ALONE"})
+  @CsvSource({
+    "B, 7, SENT",
+    "F, 7, SENT",
+    "A, 11, CHECKED_ALONE",
+    "B, 11, CHECKED_ALONE",
+    "D, 11, CHECKED_ALONE",
+    "F, 11, CHECKED_ALONE"
+  })
   void andOneBeyondACutOnlyAfterTenSeconds(String server, int seconds, Fate expected) {
     Story story = Story.inSites(6, 3);
     story.save("A", new SimSession(), CONDITIONAL);
@@ -102,7 +109,8 @@ class OwnersReachHistoriesTest {
     wires.lengthenWan((a, b) -> fast.containsAll(List.of(a, b)) ? 40 * MILLISECOND : 0);
     story.seconds(seconds);
     story.save("A", new SimSession(), CONDITIONAL);
-    wires.tap((from, to, _, _) -> wires.slowWan(fast.containsAll(List.of(from.site(), to.site())) ? 0 : 30 * MILLISECOND));
+    wires.tap((from, to, _, _) ->
+        wires.slowWan(fast.containsAll(List.of(from.site(), to.site())) ? 0 : 30 * MILLISECOND));
     return story;
   }
 

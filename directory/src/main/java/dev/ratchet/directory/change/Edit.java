@@ -25,7 +25,8 @@ public sealed interface Edit {
    *
    * @param version set if it is not the change's, which needs format 5
    */
-  record Value(String attribute, byte[] value, boolean present, @Nullable Long version) implements Edit {
+  record Value(String attribute, byte[] value, boolean present, @Nullable Long version)
+      implements Edit {
     public Value(String attribute, byte[] value, boolean present) {
       this(attribute, value, present, null);
     }
@@ -52,7 +53,8 @@ public sealed interface Edit {
   /**
    * A member value that refers to an entry, and so follows its renames and its deletion.
    *
-   * @param version set where it takes over from a {@link MemberName}, whose version it keeps, and in a conditional write
+   * @param version set where it takes over from a {@link MemberName}, whose version it keeps, and
+   *     in a conditional write
    */
   record Member(MemberKind kind, long target, boolean present, @Nullable Long version)
       implements Edit {
@@ -67,7 +69,9 @@ public sealed interface Edit {
    * @param key the normalized value
    * @param version set if it is not the change's, which needs format 5
    */
-  record MemberName(MemberKind kind, byte[] key, byte[] value, boolean present, @Nullable Long version) implements Edit {
+  record MemberName(
+      MemberKind kind, byte[] key, byte[] value, boolean present, @Nullable Long version)
+      implements Edit {
     public MemberName(MemberKind kind, byte[] key, byte[] value, boolean present) {
       this(kind, key, value, present, null);
     }

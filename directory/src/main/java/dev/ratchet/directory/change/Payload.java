@@ -319,7 +319,8 @@ public final class Payload {
     int kind = in.unsignedByte();
     return switch (kind) {
       case REPLACE -> new Edit.Replace(in.text(), in.list(ByteReader::bytes));
-      case VALUE, EARLIER_VALUE -> new Edit.Value(in.text(), in.bytes(), in.flag(), kind == VALUE ? null : in.varLong());
+      case VALUE, EARLIER_VALUE ->
+          new Edit.Value(in.text(), in.bytes(), in.flag(), kind == VALUE ? null : in.varLong());
       case NAMING_VALUE -> new Edit.NamingValue(in.text(), in.bytes());
       case CONDENSE -> new Edit.Condense(in.text(), Removals.of(in.bytes()));
       case RESTATE -> new Edit.Restate(in.text(), in.varLong(), in.list(ByteReader::bytes));
@@ -333,7 +334,11 @@ public final class Payload {
               kind == MEMBER ? null : in.varLong());
       case MEMBER_NAME, EARLIER_MEMBER_NAME ->
           new Edit.MemberName(
-              MemberKind.ofCode(in.unsignedByte()), in.bytes(), in.bytes(), in.flag(), kind == MEMBER_NAME ? null : in.varLong());
+              MemberKind.ofCode(in.unsignedByte()),
+              in.bytes(),
+              in.bytes(),
+              in.flag(),
+              kind == MEMBER_NAME ? null : in.varLong());
       default -> throw new MalformedException("unknown edit " + kind + " in a change");
     };
   }

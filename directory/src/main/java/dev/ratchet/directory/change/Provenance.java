@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  *     condition on them. No stamp shows a waiting write that these are newer. It needs format 5.
  */
 public record Provenance(
-    Author author, String server, List<Overwritten> overwritten, long waitedMillis, List<String> wholeSets) {
+    Author author,
+    String server,
+    List<Overwritten> overwritten,
+    long waitedMillis,
+    List<String> wholeSets) {
   public Provenance(Author author, String server, List<Overwritten> overwritten) {
     this(author, server, overwritten, 0, List.of());
   }
@@ -60,7 +64,8 @@ public record Provenance(
                 each.varInt(),
                 each.flag() ? Name.read(each) : null,
                 each.list(Provenance::readPrior))),
-        in.hasMore() ? in.varLong() : 0, in.hasMore() ? in.texts() : List.of());
+        in.hasMore() ? in.varLong() : 0,
+        in.hasMore() ? in.texts() : List.of());
   }
 
   private static Prior readPrior(ByteReader in) {

@@ -34,7 +34,9 @@ public interface Requester {
   }
 
   static Refusal ownerUnable() {
-    return Refusal.of(ResultCode.UNAVAILABLE, "the server that makes conditional writes cannot take this one now; nothing was written");
+    return Refusal.of(
+        ResultCode.UNAVAILABLE,
+        "the server that makes conditional writes cannot take this one now; nothing was written");
   }
 
   /** Throws if the write may have been given up. It is asked last of all before the stamp. */

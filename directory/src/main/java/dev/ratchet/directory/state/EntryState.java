@@ -104,7 +104,8 @@ public final class EntryState {
     for (Edit edit : edits) {
       switch (edit) {
         case Edit.Replace e -> put(AttributeState.Whole.of(e.attribute(), e.values(), stamp));
-        case Edit.Value e -> put(e.attribute(), new Element(e.value(), e.present(), stamp));
+        case Edit.Value e ->
+            put(e.attribute(), new Element(e.value(), e.present(), e.stampIn(stamp)));
         case Edit.NamingValue e -> put(e.attribute(), new Element(e.value(), true, stamp, true));
         case Edit.Condense e -> set(e.attribute()).merge(e.removals());
         case Edit.Restate e ->

@@ -196,8 +196,7 @@ final class Attempt implements Write {
 
   private void requireFresh(Unshown unshown) {
     long touched =
-        Math.max(
-            unshown.lastTouched(reads.keys()), unique == null ? 0 : unique.lastRival(unshown));
+        Math.max(unshown.lastTouched(reads.keys()), unique == null ? 0 : unique.lastRival(unshown));
     for (Entry seen : job.options().unchanged()) {
       if (unshown.modified(seen.id()) instanceof PendingEntry pending) {
         touched = Math.max(touched, pending.lastUsn());
@@ -257,7 +256,10 @@ final class Attempt implements Write {
       List<Provenance.Prior> priors =
           new OldValues(reads).moved(overwritten.getFirst().edits(), before, edits, placed);
       overwritten = List.of(new Provenance.Overwritten(0, null, priors));
-      edits = hasLeastVersions(draft) ? new LeastVersions(before, checked, job, reads.stamping(), version).placed(placed) : placed;
+      edits =
+          hasLeastVersions(draft)
+              ? new LeastVersions(before, checked, job, reads.stamping(), version).placed(placed)
+              : placed;
     }
     List<Op> ops = resolved.stamped(resolved.ops(edits, draft, number), stamp);
     writer.lateWrites().requireNoRival(job, ops);
@@ -273,7 +275,8 @@ final class Attempt implements Write {
     preRead = job.options().preRead() ? before : null;
     boolean saysDate = draft.format() >= Format.FIFTH && WriteDates.mustSay(arrived, stamp);
     List<String> wholeSets = draft.format() >= Format.FIFTH ? job.wholeSets() : List.of();
-    byte[] payload = encode(ops, draft.format(), saysDate ? stamp.timeMillis() - arrived : 0, wholeSets);
+    byte[] payload =
+        encode(ops, draft.format(), saysDate ? stamp.timeMillis() - arrived : 0, wholeSets);
     Invariant.check(Payload.format(payload) <= draft.format(), "every server can read a change");
     if (number != Draft.NO_ID) {
       writer.numbers().used();
@@ -347,7 +350,8 @@ final class Attempt implements Write {
     return edits;
   }
 
-  private byte[] encode(List<Op> ops, int format, long waitedMillis, List<String> wholeSets) throws Refusal {
+  private byte[] encode(List<Op> ops, int format, long waitedMillis, List<String> wholeSets)
+      throws Refusal {
     if (ChangeSize.parts(ops) <= ChangeSize.MAX_PARTS) {
       Author author =
           new Author(job.guard().author(), job.guard().proxy(), job.options().command());
@@ -355,7 +359,9 @@ final class Attempt implements Write {
           format < Format.FOURTH
               ? Payload.encode(ops)
               : Payload.encode(
-                  ops, new Provenance(author, writer.serverName(), overwritten, waitedMillis, wholeSets));
+                  ops,
+                  new Provenance(
+                      author, writer.serverName(), overwritten, waitedMillis, wholeSets));
       if (payload.length <= ChangeSize.MAX_BYTES) {
         return payload;
       }

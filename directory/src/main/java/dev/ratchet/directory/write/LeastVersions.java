@@ -39,7 +39,8 @@ final class LeastVersions {
     this.job = job;
     this.stamping = stamping;
     this.clockVersion = clockVersion;
-    wasRead = DependentEdits.readBy(job).and(type -> !DependentEdits.hasPlainVersions(type, stamping));
+    wasRead =
+        DependentEdits.readBy(job).and(type -> !DependentEdits.hasPlainVersions(type, stamping));
   }
 
   /** The attribute of which an edit adds or removes one value. */
@@ -53,7 +54,10 @@ final class LeastVersions {
   List<Edit> placed(List<Edit> edits) {
     boolean movesAccount =
         edits.stream()
-            .anyMatch(edit -> edit instanceof Edit.Replace it && isOfAccount(type(it.attribute())) && wasRead.test(type(it.attribute())));
+            .anyMatch(edit ->
+                edit instanceof Edit.Replace it
+                    && isOfAccount(type(it.attribute()))
+                    && wasRead.test(type(it.attribute())));
     Map<String, Long> sets = seenInSets(edits);
     List<Edit> placed = new ArrayList<>();
     List<Edit> marks = new ArrayList<>(0);
@@ -81,7 +85,8 @@ final class LeastVersions {
     edits.stream()
         .filter(edit -> setOf(edit) instanceof String name && wasRead.test(type(name)))
         .collect(Collectors.groupingBy(edit -> Objects.requireNonNull(setOf(edit))))
-        .forEach((name, own) -> seen.put(name, MemberKind.of(name) == null ? seenUnder(own, name) : underMembers));
+        .forEach((name, own) ->
+            seen.put(name, MemberKind.of(name) == null ? seenUnder(own, name) : underMembers));
     for (Edit edit : edits) {
       if (edit instanceof Edit.RemovedSpellings removals) {
         // They have the change's version, and would end a value that came with a lower one.
@@ -96,7 +101,10 @@ final class LeastVersions {
     if (!Edit.perValue(name) || !(before.state().attribute(name) instanceof StampedValues set)) {
       return before.version(name);
     }
-    Set<Long> edited = edits.stream().map(edit -> set.hash(((Edit.Value) edit).value())).collect(Collectors.toSet());
+    Set<Long> edited =
+        edits.stream()
+            .map(edit -> set.hash(((Edit.Value) edit).value()))
+            .collect(Collectors.toSet());
     long floor = set.replaced() instanceof Stamp replaced ? replaced.version() : 0;
     return set.elements().stream()
         .filter(each -> edited.contains(set.hash(each.value())))
@@ -108,7 +116,8 @@ final class LeastVersions {
     return switch (edit) {
       case Edit.Value it -> new Edit.Value(it.attribute(), it.value(), it.present(), version);
       case Edit.Member it -> new Edit.Member(it.kind(), it.target(), it.present(), version);
-      case Edit.MemberName it -> new Edit.MemberName(it.kind(), it.key(), it.value(), it.present(), version);
+      case Edit.MemberName it ->
+          new Edit.MemberName(it.kind(), it.key(), it.value(), it.present(), version);
       default -> edit;
     };
   }
@@ -122,7 +131,9 @@ final class LeastVersions {
     } else if (movesAccount && isOfAccount(type)) {
       return above(Math.max(before.version(name), accountVersion()));
     }
-    boolean goesAlong = movesAccount && job.update().mods().stream().noneMatch(mod -> mod.attr().type().equals(type));
+    boolean goesAlong =
+        movesAccount
+            && job.update().mods().stream().noneMatch(mod -> mod.attr().type().equals(type));
     return goesAlong || wasRead.test(type) ? above(before.version(name)) : clockVersion;
   }
 

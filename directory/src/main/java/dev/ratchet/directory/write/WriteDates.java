@@ -46,6 +46,7 @@ final class WriteDates {
   private record WholeSet(long entryId, String attribute) {}
 
   private final Deque<Dated> latestFirst = new ArrayDeque<>();
+
   /** The date of the newest write of each whole set, the least recently written first. */
   private final LinkedHashMap<WholeSet, Long> wholeSets = new LinkedHashMap<>();
 

@@ -151,7 +151,9 @@ final class WriteJob {
       if (!sets.contains(name)
           && (replaces
               ? members || Edit.perValue(name)
-              : members && assertion != null && DependentEdits.readBy(this).test(mod.attr().type()))) {
+              : members
+                  && assertion != null
+                  && DependentEdits.readBy(this).test(mod.attr().type()))) {
         sets.add(name);
       }
     }

@@ -222,7 +222,8 @@ public final class Writer implements AutoCloseable {
 
   Reads newReads(WriteOptions options) {
     // The owner's changes have an origin of their own, which has said nothing as far as is known.
-    Supplier<RunId> origin = () -> options.needsOwner() ? RunId.IMPORT : replica.sessionToken(0).run();
+    Supplier<RunId> origin =
+        () -> options.needsOwner() ? RunId.IMPORT : replica.sessionToken(0).run();
     return new Reads(
         directory,
         dynamicGroups,

@@ -83,7 +83,8 @@ class LeastVersionsTest {
   }
 
   private void conditional(String verb, String attribute, String value) {
-    WriteOptions options = WriteOptions.NONE.asserting(Filter.createPresenceFilter(attribute)).needingOwner();
+    WriteOptions options =
+        WriteOptions.NONE.asserting(Filter.createPresenceFilter(attribute)).needingOwner();
     assertThat(here.start(edit(verb, attribute, value), options).join().saved()).isTrue();
   }
 

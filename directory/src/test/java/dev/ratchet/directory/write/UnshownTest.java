@@ -57,13 +57,15 @@ class UnshownTest {
   @Test
   void anIntendedDeleteComesFirst() throws Exception {
     var _ = check(delete(BOB), "(uid=bob)");
-    assertAfterCommit(check(modify(BOB, "replace: title|title: x"), "(uid=bob)"), ResultCode.NO_SUCH_OBJECT);
+    assertAfterCommit(
+        check(modify(BOB, "replace: title|title: x"), "(uid=bob)"), ResultCode.NO_SUCH_OBJECT);
   }
 
   @Test
   void soDoesAnIntendedMembership() throws Exception {
     var _ = check(modify(NURSES, "add: member|member: " + BOB), "(cn=nurses)");
-    assertAfterCommit(check(delete(BOB), "(!(memberOf=" + NURSES + "))"), ResultCode.ASSERTION_FAILED);
+    assertAfterCommit(
+        check(delete(BOB), "(!(memberOf=" + NURSES + "))"), ResultCode.ASSERTION_FAILED);
   }
 
   @Test
@@ -76,7 +78,8 @@ class UnshownTest {
 
   private CompletableFuture<WriteResult> check(String ldif, String assertion) throws Exception {
     long checks = owner.core.checks();
-    var result = owner.start(ldif, WriteOptions.NONE.asserting(Filter.create(assertion)).needingOwner());
+    var result =
+        owner.start(ldif, WriteOptions.NONE.asserting(Filter.create(assertion)).needingOwner());
     owner.core.awaitCheck(checks + 1);
     return result;
   }

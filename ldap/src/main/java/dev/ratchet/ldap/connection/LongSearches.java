@@ -143,7 +143,9 @@ final class LongSearches {
         dependence.onEverything();
       }
       // A result takes its last entries along as it waits.
-      if (entries.size() == 0 || (reply != null && HeldReplies.waitsForSite(reply)) || isCommon(dependence)) {
+      if (entries.size() == 0
+          || (reply != null && HeldReplies.waitsForSite(reply))
+          || isCommon(dependence)) {
         session.resume(search.request, () -> sliceDone(search, entries, mark, reply));
       } else {
         awaitSite(search, entries, mark, reply, dependence);
@@ -154,16 +156,24 @@ final class LongSearches {
   }
 
   /** No entry leaves before the whole site shows what it rests on. */
-  private void awaitSite(Search search, BerWriter entries, int mark, @Nullable LdapReply reply, Dependence dependence) {
+  private void awaitSite(
+      Search search,
+      BerWriter entries,
+      int mark,
+      @Nullable LdapReply reply,
+      Dependence dependence) {
     search.request.timeline.enter(RequestStage.SITE_ROUND);
     run.replica.awaitCommon(
         dependence.usn(),
-        common -> session.resume(search.request, () -> {
-          if (!common) {
-            entries.remove(mark);
-          }
-          sliceDone(search, entries, mark, common ? reply : HeldReplies.notShown());
-        }));
+        common ->
+            session.resume(
+                search.request,
+                () -> {
+                  if (!common) {
+                    entries.remove(mark);
+                  }
+                  sliceDone(search, entries, mark, common ? reply : HeldReplies.notShown());
+                }));
   }
 
   private Dependence everything() {

@@ -143,8 +143,7 @@ final class ForwardedUpdate implements OwnerRequest {
 
   @Override
   public void turnedAway() {
-    LdapReply reply =
-LdapReply.of(Requester.ownerUnable());
+    LdapReply reply = LdapReply.of(Requester.ownerUnable());
     next.complete(() -> completedFuture(() -> reply));
   }
 

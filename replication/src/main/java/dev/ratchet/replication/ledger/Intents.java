@@ -49,7 +49,8 @@ public final class Intents {
   }
 
   private void dropEnacted() {
-    while (open.peek() instanceof Change first && first.originUsn() <= vector.head(first.origin())) {
+    while (open.peek() instanceof Change first
+        && first.originUsn() <= vector.head(first.origin())) {
       open.remove();
     }
   }

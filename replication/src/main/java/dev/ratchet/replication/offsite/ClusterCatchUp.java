@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterCatchUp {
 
-
   /** This server's part in a wave. It is kept until it is due, so that no circle repeats it. */
   private static final class Wave {
     final Position name;
@@ -195,7 +194,8 @@ final class ClusterCatchUp {
       asker.outbound().hurry();
       // A server whose disk hangs could deliver nothing.
       asker.send(
-          hangs ? new Gathered(name, 0, List.of(), wave.blocked)
+          hangs
+              ? new Gathered(name, 0, List.of(), wave.blocked)
               : new Gathered(
                   name,
                   wave.relaysUnshown ? log.lastUsn() : savedUsn,
@@ -241,7 +241,9 @@ final class ClusterCatchUp {
    * meanwhile.
    */
   private boolean goesOnWithout(Peer peer, Wave wave) {
-    if (peer.isClosed() || peer.quietMillis() > self.timing().quiet() || (wave.leftTree && wave.sites.contains(peer.hello().site()))) {
+    if (peer.isClosed()
+        || peer.quietMillis() > self.timing().quiet()
+        || (wave.leftTree && wave.sites.contains(peer.hello().site()))) {
       return true;
     }
     boolean blocked =
@@ -319,7 +321,8 @@ final class ClusterCatchUp {
   /** If not, all that sites behind full lines have acknowledged is in those that were heard. */
   private boolean saveInEachOther(Set<String> sites) {
     Set<String> witnesses = new HashSet<>();
-    sites.forEach(site -> witnesses.addAll(log.ledger().serverLists().remoteWitnessesOf(site, false)));
+    sites.forEach(
+        site -> witnesses.addAll(log.ledger().serverLists().remoteWitnessesOf(site, false)));
     return log.ledger().roster().active().stream()
         .anyMatch(server -> sites.contains(server.site()) && witnesses.contains(server.address()));
   }

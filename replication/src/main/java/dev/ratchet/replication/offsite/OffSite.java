@@ -161,7 +161,8 @@ public final class OffSite {
       lastWrites.advance(ways.flow().moves());
     }
     refresh.advance(savesInTwoSites() && !isolation.isAlone());
-    catchUp.advance(savesInTwoSites(), Math.clamp(allowedUsn, applier.appliedUsn(), log.lastUsn()), site);
+    catchUp.advance(
+        savesInTwoSites(), Math.clamp(allowedUsn, applier.appliedUsn(), log.lastUsn()), site);
     advancePace();
   }
 

@@ -14,12 +14,13 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The owner's writes that have been checked, and wait for the voters to commit an intent: their own,
- * or those that their refusal rests on. The sequencer then takes them back.
+ * The owner's writes that have been checked, and wait for the voters to commit an intent: their
+ * own, or those that their refusal rests on. The sequencer then takes them back.
  */
 final class DeferredWrites {
   /** {@code failure} is its outcome if the voters do not commit in time. */
-  private record Deferred(Tenure tenure, long since, Outcome failure, CompletableFuture<Boolean> journaled) {}
+  private record Deferred(
+      Tenure tenure, long since, Outcome failure, CompletableFuture<Boolean> journaled) {}
 
   private final LocalRun self;
   private final Log log;
@@ -82,7 +83,8 @@ final class DeferredWrites {
 
   private boolean isHopeful(Deferred write) {
     long patience = offSite.queuesForWan() ? self.timing().queued() : self.timing().write();
-    return write.tenure.stands() && self.now() - write.since < patience + 2 * self.timing().owner().poll();
+    return write.tenure.stands()
+        && self.now() - write.since < patience + 2 * self.timing().owner().poll();
   }
 
   void abandon() {

@@ -117,7 +117,9 @@ final class Forwarding {
         } else {
           waiting.add(next);
         }
-      } else if (closed || !search.isCutOff(found) || (next.reached && found.readiness() == Readiness.PENDING)) {
+      } else if (closed
+          || !search.isCutOff(found)
+          || (next.reached && found.readiness() == Readiness.PENDING)) {
         turnAway(next.request);
       } else {
         fail(next.request, false);

@@ -16,9 +16,9 @@ import java.util.SequencedCollection;
 import java.util.function.Consumer;
 
 /**
- * One claim's changes, from their intents until they enter the journal. They have an origin of their
- * own, under which no server runs. So whichever owner journals one, it is the same change, and each
- * server takes it once.
+ * One claim's changes, from their intents until they enter the journal. They have an origin of
+ * their own, under which no server runs. So whichever owner journals one, it is the same change,
+ * and each server takes it once.
  */
 final class IntentQueue {
   /** What is done once the voters have committed this journal up to a USN. */

@@ -56,7 +56,8 @@ final class OwnedWrites {
         return disowned ? new Verdict.Refuse(0) : new Verdict.TooSoon();
       }
       if (tenure != null && tenure.intents() instanceof IntentQueue intents) {
-        Verdict verdict = intents.isFull() ? new Verdict.TooSoon() : write.check(intents.draft(draft));
+        Verdict verdict =
+            intents.isFull() ? new Verdict.TooSoon() : write.check(intents.draft(draft));
         return deferred.take(this, verdict, draft, tenure);
       }
       Verdict verdict = write.check(draft);

@@ -124,7 +124,9 @@ final class OwnerSearch {
   /** Whether a search that has come to this lacks a line, and not just an answer. */
   boolean isCutOff(Result found) {
     boolean holderIsHeard =
-        holder != null && holder.address().equals(found.address()) && peers.isInReach(found.address());
+        holder != null
+            && holder.address().equals(found.address())
+            && peers.isInReach(found.address());
     if (found.readiness() == Readiness.READY || holderIsHeard) {
       return false;
     }
@@ -134,7 +136,10 @@ final class OwnerSearch {
     }
     Set<String> voters = electorate.members(base);
     voters.removeIf(voter -> !canVote(voter));
-    return !electorate.isMajority(base, voters) || (found.readiness() == Readiness.UNABLE && holder != null && !isInReach(holder.address()));
+    return !electorate.isMajority(base, voters)
+        || (found.readiness() == Readiness.UNABLE
+            && holder != null
+            && !isInReach(holder.address()));
   }
 
   private boolean canVote(String voter) {

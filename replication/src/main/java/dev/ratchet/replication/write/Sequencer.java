@@ -191,7 +191,9 @@ public final class Sequencer implements Write.Draft {
       case Verdict.Refuse refuse -> awaitTail(waiting.until(refuse.afterUsn(), Outcome.REFUSED));
       case Verdict.Retry retry -> awaitTail(waiting.until(retry.afterUsn(), null));
       case Verdict.NeedsId _ -> forIds.add(waiting);
-      case Verdict.Deferred deferred -> { var _ = deferred.journaled().thenAccept(journaled -> resume(waiting, journaled)); }
+      case Verdict.Deferred deferred -> {
+        var _ = deferred.journaled().thenAccept(journaled -> resume(waiting, journaled));
+      }
       case Verdict.TooSoon _ -> {
         forClock.add(waiting);
         clockMovesAt = self.now() + 1;
@@ -205,7 +207,8 @@ public final class Sequencer implements Write.Draft {
       awaitSaving(waiting.write, waiting.order);
       site.wrote(1);
     } else {
-      awaitTail(new Waiting(waiting.write, waiting.order, self.now(), log.lastUsn(), Outcome.REFUSED));
+      awaitTail(
+          new Waiting(waiting.write, waiting.order, self.now(), log.lastUsn(), Outcome.REFUSED));
     }
   }
 

@@ -39,7 +39,8 @@ class LayerOfferTest {
   void aHeadKeepsAnIntentOnlyUntilItHasTheChange() {
     Change change = new Change(new Stamp(1, 1, new RunId(2, 2), 7), 0, false, new byte[9]);
     Stamp own = new Stamp(0, 1, ORIGIN, 7);
-    LayerHead open = LayerHead.of(List.of(new Change(own, 6, true, new Control.Intent(own, change).encode())));
+    LayerHead open =
+        LayerHead.of(List.of(new Change(own, 6, true, new Control.Intent(own, change).encode())));
     LayerHead made = LayerHead.of(List.of(change));
 
     assertThat(open.controls()).hasSize(1);

@@ -89,14 +89,17 @@ public final class OneOwner implements Observer {
 
   @Override
   public void answered(Machine machine, SimRequest request, Outcome outcome) {
-    if (request.fact() instanceof Fact fact && stamped.get(fact.change().stamp()) instanceof Stamped write) {
+    if (request.fact() instanceof Fact fact
+        && stamped.get(fact.change().stamp()) instanceof Stamped write) {
       place(machine, new Made(write, fact));
     }
   }
 
   @Override
   public void shown(Machine machine, Fact fact) {
-    if (isConditional(fact) && stamped.get(fact.change().stamp()) instanceof Stamped write && write.write.change().control()) {
+    if (isConditional(fact)
+        && stamped.get(fact.change().stamp()) instanceof Stamped write
+        && write.write.change().control()) {
       place(machine, new Made(write, fact));
     }
   }
@@ -110,8 +113,11 @@ public final class OneOwner implements Observer {
       return;
     }
     for (Made other : made.values()) {
-      if (!write.follows(other) && !other.follows(write) && !mayBeForgotten(other.stamped, write.stamped)) {
-        throw new Violation(NAME, machine + " made " + write.change + " unaware of " + other.change);
+      if (!write.follows(other)
+          && !other.follows(write)
+          && !mayBeForgotten(other.stamped, write.stamped)) {
+        throw new Violation(
+            NAME, machine + " made " + write.change + " unaware of " + other.change);
       }
     }
     made.put(write.change.index(), write);
