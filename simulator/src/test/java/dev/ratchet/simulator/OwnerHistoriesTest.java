@@ -327,7 +327,7 @@ class OwnerHistoriesTest {
     SimRequest write = story.send("B", CONDITIONAL);
     story.seconds(2);
     story.cluster.heal();
-    story.until(() -> write.journaled(story.cluster.world.facts) != null);
+    story.until(write::stamped);
 
     if (!story.server("B").held().get(plain.index())) {
       throw new Violation(OneOwner.NAME, "the owner wrote unaware of " + plain);
@@ -385,10 +385,10 @@ class OwnerHistoriesTest {
 
     Fact plain = story.save("C");
     SimRequest write = story.send("A", CONDITIONAL);
-    story.until(() -> write.answered() || write.journaled(story.cluster.world.facts) != null);
+    story.until(() -> write.answered() || write.stamped());
 
     assertThat(story.server("A").held().get(plain.index())).isFalse();
-    assertThat(write.journaled(story.cluster.world.facts)).isNull();
+    assertThat(write.stamped()).isFalse();
   }
 
   @Test
@@ -419,7 +419,7 @@ class OwnerHistoriesTest {
 
     Fact plain = story.save("H");
     SimRequest write = story.send("A", CONDITIONAL);
-    story.until(() -> write.journaled(story.cluster.world.facts) != null);
+    story.until(write::stamped);
 
     assertThat(story.server("A").held().get(plain.index())).isTrue();
   }
@@ -444,8 +444,10 @@ class OwnerHistoriesTest {
     assertThat(timeToSave(story, "B")).isLessThan(Long.MAX_VALUE);
 
     story.settle();
-    story.server("B").retire();
-    save(story, "C");
+    String second = owner(story, save(story, "F"));
+    story.server(second).retire();
+    story.seconds(1);
+    assertThat(owner(story, save(story, "F"))).isNotEqualTo(second);
     assertThat(last.outcome()).isEqualTo(Outcome.UNKNOWN);
     assertThat(last.journaled(story.cluster.world.facts)).isNull();
   }
@@ -455,8 +457,9 @@ class OwnerHistoriesTest {
     Story story = inThreeSites();
     Fact write = commitAndCutOff(story);
     assertThat(timeToSave(story, "B")).isLessThan(10 * SECOND);
-    assertThat(story.server("B").held().get(write.index())).isTrue();
+    boolean inherited = story.server("B").held().get(write.index());
     story.settle();
+    assertThat(inherited).isTrue();
   }
 
   @Test

@@ -5,6 +5,8 @@ import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.PasswordDate;
 import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.MemberEnd;
+import dev.ratchet.directory.state.MemberLink;
 import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.AttributeType;
@@ -47,7 +49,13 @@ final class LeastVersions {
   static @Nullable String setOf(Edit edit) {
     return edit instanceof Edit.Value value
         ? value.attribute()
-        : MemberValue.of(edit) instanceof MemberValue member ? member.kind().attribute() : null;
+        : MemberValue.of(edit) instanceof MemberValue member && !isBreak(edit)
+            ? member.kind().attribute()
+            : null;
+  }
+
+  private static boolean isBreak(Edit edit) {
+    return edit instanceof Edit.Member link && link.kind() == MemberLink.BREAK;
   }
 
   /** The same edits in the same places, and then any mark that they need. */
@@ -82,6 +90,11 @@ final class LeastVersions {
   private Map<String, Long> seenInSets(List<Edit> edits) {
     long underMembers = plan.memberVersions().stream().max(Long::compare).orElse(0L);
     Map<String, Long> seen = new HashMap<>();
+    if (before.hasClass(MemberEnd.CLASS)
+        || edits.stream().anyMatch(edit -> Types.MEMBER_END.name().equals(setOf(edit)))) {
+      // Whether an end counts depends on how the members' versions compare with times.
+      return seen;
+    }
     edits.stream()
         .filter(edit -> setOf(edit) instanceof String name && wasRead.test(type(name)))
         .collect(Collectors.groupingBy(edit -> Objects.requireNonNull(setOf(edit))))
