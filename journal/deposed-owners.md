@@ -1,14 +1,12 @@
-# A deposed owner's last writes: a design
-
-Only the checker is built. The rest is on paper, and has not been proved.
+# A deposed owner's last writes
 
 ## Problem
 
 [The owner](one-owner.md) stamps a write, and then commits it at the voters. If it is cut off in between, the client hears "unknown", and the next owner goes on without the write.
 But it is an ordinary change, and takes effect at the heal. On real servers it deleted an account whose renewal the next owner had acknowledged, and freed a lock that another client held.
 
-`OneOwner` did not see this, since it orders only saved writes. `OneOrder` asks that of any two conditional writes that are shown anywhere, one was checked against the other.
-That needs no model of entries, and covers deletes and renames. It fails on the first history that cuts an owner off with a write under way, which `OwnerHistoriesTest` keeps as an expected failure.
+`OneOwner` did not see this, since it ordered only saved writes. It now asks that of any two conditional writes that are shown anywhere, one was checked against the other.
+That needs no model of entries, and covers deletes and renames.
 
 ## Options
 
@@ -25,26 +23,26 @@ That needs no model of entries, and covers deletes and renames. It fails on the 
 
 ## The design
 
-1. The owner checks a write, and journals an *intent*: its claim, a number, and the change's version, time and operations. No store applies an intent. Later conditional writes are checked against the open intents too.
-2. Once the voters have committed the intent, the owner journals the change itself, which closes the intent. It needs no lease for that, and checks nothing again. It answers when the change is saved.
-3. After its ballot, a new owner takes the open intents of the highest claim that has written anything, and repeats them under its own, in one record. It writes that record even if there are none.
-   That voids every other intent of a lower claim, whenever it arrives. It commits the record, and writes those changes before any of its own.
+1. The owner checks a write, and journals an *intent*: a control record with its claim and the whole change. No store applies it. Later conditional writes are checked against the open intents too.
+2. Once the voters have committed the intent, the owner journals the change itself. It checks nothing again, and answers when the change is saved.
+3. After its ballot, a new owner repeats the open intents of the highest earlier claim in one record, its *succession*. It writes that even if there are none.
+   That voids every other intent of a lower claim, whenever it arrives. It commits the record, and journals those changes before any of its own.
 
 This is Paxos, with the journals as the acceptors' state. A change exists only if its intent was committed, and then every later owner has the intent, and puts it first.
-No clock is needed, so an owner that stamps after a hidden pause does no harm either.
+No clock is needed, so an owner that stamps after a hidden pause does no harm either. `BrokenOwnerRulesTest` takes out each of the three steps, and `OneOwner` then fails.
 
-Two owners may both write one change. Both copies have the intent's version and time, so whatever beats one beats the other.
+## What had to be settled
 
-It would also mend a second fault. A conditional write of a DN value, a secret or a member takes the clock's version, and so beats a plain write that it never saw.
-The version that it read, plus one, was rejected because a deposed owner's longer chain would win. With intents there is only one chain.
+| Question | Answer |
+|---|---|
+| Two owners may both journal one change | The first design had two copies, which meant two deletions and two events in the history. Instead each claim's changes have an origin of their own, a hash of the claim. They are then one change, and the vector drops the second. |
+| Where open intents live | In the ledger, up to 4 MiB and one more change. A layer's head drops an intent once it has the change. |
+| A busy counter | The open intents are a second tail for the write checks, so many steps share one ballot. A refusal that rests on an intent waits for it. |
+| Plain writes at the owner | They do not see intents, which may be void, and do not wait for them. They merge with the change as another server's writes would. |
+| An intent whose owner has died | A voter that holds one for 3 s asks for an owner. Otherwise a delete could take effect with the next conditional write, months later. |
+| Forgetting removals | A roll call also waits for the intents that it has found. |
 
-## What must be settled first
+## Cost
 
-- **Where open intents live.** They must outlast trimming, and travel in layers, seeds and backups. The ledger does all that, but was not made for records of 32 MiB, or for one a write.
-- **The write checks' tail** drops a change once its USN is applied. An intent must stay until it is closed, or a busy counter gets one write for each ballot.
-- **A delete's two copies** are two deletions. An undelete between them must cancel both, so both need the intent's stamp.
-- **The history** must show one write.
-
-## Expected cost
-
-A conditional write is journaled twice, and waits for its ballot and its saving in turn, where they now overlap. It needs a new format.
+A conditional write is journaled and sent twice, and waits for its ballot and its saving in turn, where they overlapped. Each owner adds one run to the vector.
+It needs format 5. Under format 4 the owner works as before.

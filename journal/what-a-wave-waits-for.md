@@ -26,3 +26,19 @@ A site that the tree has missed is now asked on every link to it, since the firs
 - With two sites behind a full line, or one there and another out of reach, conditional writes get (52) until the line is free, as in 0.6.0.
 - A wave has one more small message on each line between sites, and its answers one more byte, from format 5 on. It passes a full line only once the whole cluster has that format.
 - A unique value is refused with (52) where it was checked locally: on a server that is being drained, or while the owner is in reach and cannot catch up.
+
+## Later: a tree that leads through the clinic
+
+A clinic's lines can be the shortest, and the tree then joins two fast sites through it. In the simulator the first conditional write after a photo was refused in every layout with a photo from a clinic, also where the tree was a star.
+
+| Change | Finding |
+|---|---|
+| A site that is asked directly answers for itself alone | Built. Before, it answered nothing if the wave had reached it already, or asked the clinic again. |
+| Two missed sites fail a wave only if one lists a remote witness in the other | Built. A deputy that has only just become a witness may be missing from that list. |
+| Dial a second server of a blocked site | Removed again. The pull after its answer sends the photo over that link too. With the three changes so far, two of four runs on real servers failed. |
+| Remember a full line from wave to wave, and count a site as missed from the start of the first wave that did not hear it | Built. The first write then took 5.5 to 6.0 s, and most later ones 0.4 to 1.0 s. |
+| Ask the witnesses that stand by, while a large change arrives on every WAN link of the tree | Built together with the last, and not measured by itself. |
+
+A photo that *leaves* the owner's site over its only tree link still holds up that site's writes, plain or conditional. Asking a second witness then would send the photo twice, perhaps over the same line.
+
+A server names its site only while it holds its leases, so a wave has every server renew them as a read would.

@@ -47,6 +47,8 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
   volatile boolean siteCatchesUp;
   volatile boolean holdsWaiters;
   volatile boolean holdsCommon;
+
+  volatile boolean deposed;
   volatile BiConsumer<Long, Change> journaled = (_, _) -> {};
 
   private final ScriptedOwner owner = new ScriptedOwner();
@@ -70,6 +72,10 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
 
   @Override
   public void submit(Write write) {
+    if (deposed && write.needsOwner()) {
+      write.finish(Write.Outcome.NO_OWNER);
+      return;
+    }
     submitted.incrementAndGet();
     thread.execute(() -> save(write));
   }

@@ -98,6 +98,16 @@ class OwnerRouteTest extends OneClinic {
   }
 
   @Test
+  void aDeposedOwnersRefusalIsNoLeaveToCheckAlone() throws Exception {
+    clinic.replica.deposed = true;
+    try {
+      assertThat(atOwner(mail(1, "late@x"), WriteOptions.NONE)).isEqualTo(ResultCode.UNAVAILABLE);
+    } finally {
+      clinic.replica.deposed = false;
+    }
+  }
+
+  @Test
   void theOwnerRefusesOneSignInOfGraceTooMany() {
     int before = owner.requests.get();
 

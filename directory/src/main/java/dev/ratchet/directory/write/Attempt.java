@@ -409,7 +409,10 @@ final class Attempt implements Write {
           job.refused(
               ResultCode.UNAVAILABLE,
               "no ID pool could be claimed from the voters; nothing was written");
-      case NO_OWNER -> job.refused(Requester.ownerUnable());
+      case NO_OWNER ->
+          job.refused(
+              ResultCode.UNAVAILABLE,
+              "the server that makes conditional writes is changing; nothing was written");
       case NO_TIME ->
           job.refused(ResultCode.UNAVAILABLE, "the servers' clocks disagree; nothing was written");
       case DISK_FULL ->

@@ -3,6 +3,7 @@ package dev.ratchet.directory.write;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.state.AttributeState;
@@ -91,9 +92,14 @@ final class DependentEdits {
         && type.view() == null
         && !stamping.secret().test(type)
         && !Catalog.followsNames(type)
-        && !type.equals(Types.MEMBER_END)
+        && !isDatedByVersion(type)
         && !Edit.perValue(type.name())
         && MemberKind.of(type.name()) == null;
+  }
+
+  /** What such a value means depends on its version, which must stay the clock's. */
+  static boolean isDatedByVersion(AttributeType type) {
+    return type.equals(Types.MEMBER_END) || type.equals(BoundUrls.ATTR.type());
   }
 
   private static @Nullable String attributeOf(Edit edit) {

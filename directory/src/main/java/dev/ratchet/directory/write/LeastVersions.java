@@ -42,7 +42,10 @@ final class LeastVersions {
     this.stamping = stamping;
     this.clockVersion = clockVersion;
     wasRead =
-        DependentEdits.readBy(job).and(type -> !DependentEdits.hasPlainVersions(type, stamping));
+        DependentEdits.readBy(job)
+            .and(type ->
+                !DependentEdits.hasPlainVersions(type, stamping)
+                    && !DependentEdits.isDatedByVersion(type));
   }
 
   /** The attribute of which an edit adds or removes one value. */
