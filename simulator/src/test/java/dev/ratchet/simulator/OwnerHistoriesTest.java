@@ -445,6 +445,8 @@ class OwnerHistoriesTest {
 
     story.settle();
     String second = owner(story, save(story, "F"));
+    // The third owner is to be one that got the intent after the second's succession.
+    story.server("A").retire();
     story.server(second).retire();
     story.seconds(1);
     assertThat(owner(story, save(story, "F"))).isNotEqualTo(second);
