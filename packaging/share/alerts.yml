@@ -171,7 +171,12 @@ groups:
           summary: "One search in a hundred on {{ $labels.instance }} takes over 50 ms."
           action: Look for unindexed searches, and check cache-size.
       - alert: RatchetCertificateExpiring
-        expr: ratchet_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        # A short-lived certificate counts only in the last third of its life.
+        expr: >-
+          ratchet_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+          unless ratchet_certificate_expiry_timestamp_seconds - time()
+          > (ratchet_certificate_expiry_timestamp_seconds - ratchet_certificate_start_timestamp_seconds) / 3
+        for: 5m
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}."

@@ -3,7 +3,7 @@
 import shutil
 import subprocess
 
-from kit.base import ADMIN, READ, Stop, ratchet, temp, until
+from kit.base import ADMIN, READ, Stop, temp, until
 from kit.sites import address
 
 
@@ -53,28 +53,6 @@ def backup(lab, name="s0"):
 def empty(lab, *servers):
     for name in servers:
         shutil.rmtree(lab.dir / name / "data", ignore_errors=True)
-
-
-def restore_whole(lab, name, file):
-    empty(lab, name)
-    done(
-        ratchet(
-            "restore",
-            file,
-            "--whole",
-            "--config",
-            lab.dir / name / "ratchet.conf",
-            heap="256m",
-        )
-    )
-
-
-def flip(file, at):
-    """Flips one bit. The file is replaced, since servers may share it by a hard link."""
-    (data := bytearray(file.read_bytes()))[at] ^= 1
-    (copy := file.with_name(file.name + ".new")).write_bytes(data)
-    shutil.copymode(file, copy)
-    copy.replace(file)
 
 
 def state(lab, name):

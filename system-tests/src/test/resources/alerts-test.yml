@@ -187,6 +187,18 @@ tests:
           - { labels: '{alertname="RatchetDiskFull", severity="critical", instance="a1"}', value: 1 }
           - { labels: '{alertname="RatchetContentDiffers", severity="critical", instance="a1"}', value: 1 }
           - { labels: '{alertname="RatchetDamaged", severity="critical", instance="a1"}', value: 1 }
+  - name: a certificate of a week is new on one server and six days old on another
+    interval: 1m
+    input_series:
+      - { series: 'ratchet_certificate_start_timestamp_seconds{job="ratchet", instance="a1"}', values: 0+0x200 }
+      - { series: 'ratchet_certificate_expiry_timestamp_seconds{job="ratchet", instance="a1"}', values: 604800+0x200 }
+      - { series: 'ratchet_certificate_start_timestamp_seconds{job="ratchet", instance="a2"}', values: -518400+0x200 }
+      - { series: 'ratchet_certificate_expiry_timestamp_seconds{job="ratchet", instance="a2"}', values: 86400+0x200 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="RatchetCertificateExpiring", severity="warning", instance="a2"}', value: 1 }
   - name: a read-only server is cut off
     interval: 1m
     input_series:

@@ -51,7 +51,7 @@ public final class AdminServer {
           new HttpPort(new Routes(server, replicas, readiness, watch, client)),
           server.config(),
           () -> AdminTls.engines(server));
-      AuditSender.start(server.config(), replicas::syslogTrouble);
+      AuditSender.start(server, replicas::syslogTrouble);
       StartUpCache.renewIfMissing(server::serving);
       new Renewal(server, replicas, client).start();
       tick(server, replicas, watch, clashes);

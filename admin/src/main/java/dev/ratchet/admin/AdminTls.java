@@ -2,8 +2,8 @@ package dev.ratchet.admin;
 
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.status.ClientCertificateFiles;
+import dev.ratchet.ldap.tls.CertifiedKey;
 import dev.ratchet.ldap.tls.CipherSuites;
-import dev.ratchet.ldap.tls.PemFiles;
 import dev.ratchet.peer.trust.ClientAuthority;
 import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.peer.trust.ServerCertificate;
@@ -31,20 +31,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the HTTPS certificate. Ratchet's own commands get the cluster secret's. Everyone else
- * gets the one for clients, which is read again when it changes.
+ * gets the one for clients. With none, a probe that verifies none still gets its answer.
  */
 final class AdminTls extends X509ExtendedKeyManager {
 
   private final Server server;
   private final ClientCertificateFiles files;
-  private final Map<String, Identity> identities = new ConcurrentHashMap<>();
-
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Identity(X509Certificate[] chain, PrivateKey key) {
-    Identity(X509Certificate certificate, PrivateKey key) {
-      this(new X509Certificate[] {certificate}, key);
-    }
-  }
+  private final Map<String, CertifiedKey> identities = new ConcurrentHashMap<>();
 
   private AdminTls(Server server) {
     this.server = server;
@@ -75,17 +68,27 @@ final class AdminTls extends X509ExtendedKeyManager {
       String keyType, Principal[] issuers, SSLEngine engine) {
     ClusterSecret secret = server.secret().current().inUse();
     boolean ours = ClusterAccess.PROTOCOL.equals(engine.getHandshakeApplicationProtocol());
-    String alias = secret.label().text() + (ours ? "" : " " + files.version());
-    Identity identity =
-        identities.computeIfAbsent(
-            alias,
-            _ -> ours ? new Identity(secret.certificate(), secret.key()) : forClients(secret));
+    String alias = secret.label().text();
+    Supplier<CertifiedKey> maker =
+        () -> new CertifiedKey(List.of(secret.certificate()), secret.key());
+    boolean configured = server.config().has(Setting.TLS_CERTIFICATE);
+    if (!ours
+        && !configured
+        && secret.asAuthority().orElse(null) instanceof ClientAuthority authority) {
+      alias += " issued";
+      maker = () -> issue(authority);
+    } else if (!ours && (configured || Files.exists(files.certificate()))) {
+      CertifiedKey shown = forClients();
+      alias = ServerCertificate.pem(shown.chain().getFirst()) + shown.hashCode();
+      maker = () -> shown;
+    }
+    CertifiedKey identity = remember(alias, maker);
     return identity.key().getAlgorithm().equals(keyType) ? alias : null;
   }
 
   @Override
   public X509Certificate[] getCertificateChain(String alias) {
-    return Objects.requireNonNull(identities.get(alias)).chain();
+    return Objects.requireNonNull(identities.get(alias)).chain().toArray(X509Certificate[]::new);
   }
 
   @Override
@@ -93,21 +96,19 @@ final class AdminTls extends X509ExtendedKeyManager {
     return Objects.requireNonNull(identities.get(alias)).key();
   }
 
-  /** With no certificate at all, a probe that verifies none must still get its answer. */
-  private Identity forClients(ClusterSecret secret) {
-    if (!server.config().has(Setting.TLS_CERTIFICATE)) {
-      if (secret.asAuthority().orElse(null) instanceof ClientAuthority authority) {
-        ServerCertificate issued = authority.issue(List.of(server.config().host(), "localhost"));
-        return new Identity(issued.certificate(), issued.key());
-      } else if (!Files.exists(files.certificate())) {
-        return new Identity(secret.certificate(), secret.key());
-      }
-    }
+  private CertifiedKey remember(String alias, Supplier<CertifiedKey> maker) {
+    return identities.computeIfAbsent(alias, _ -> maker.get());
+  }
+
+  private CertifiedKey issue(ClientAuthority authority) {
+    ServerCertificate issued = authority.issue(List.of(server.config().host(), "localhost"));
+    return new CertifiedKey(List.of(issued.certificate()), issued.key());
+  }
+
+  private CertifiedKey forClients() {
     try {
-      return new Identity(
-          PemFiles.chain(Files.readAllBytes(files.certificate())),
-          PemFiles.privateKey(Files.readAllBytes(files.key())));
-    } catch (IOException | GeneralSecurityException e) {
+      return ClientCertificateFiles.inUse(server);
+    } catch (IOException e) {
       throw new IllegalStateException("cannot read " + files.certificate() + " and its key", e);
     }
   }

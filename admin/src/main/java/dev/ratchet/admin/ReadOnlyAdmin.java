@@ -16,8 +16,8 @@ import dev.ratchet.admin.status.RedactedDigests;
 import dev.ratchet.admin.status.ServiceManager;
 import dev.ratchet.admin.status.StartUpCache;
 import dev.ratchet.admin.syslog.AuditSender;
+import dev.ratchet.ldap.tls.CertifiedKey;
 import dev.ratchet.ldap.tls.CipherSuites;
-import dev.ratchet.ldap.tls.PemFiles;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.platform.Failures;
@@ -34,7 +34,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +61,7 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
   public static void run(ReadOnlyServer server) {
     ReadOnlyAdmin admin = new ReadOnlyAdmin(server);
     server.takeOrdersWith(admin::carryOut);
-    AuditSender.start(server.config(), trouble -> admin.syslogTrouble = trouble);
+    AuditSender.start(server, trouble -> admin.syslogTrouble = trouble);
     Periodic.schedule(
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("admin-troubles").daemon().factory()),
@@ -88,18 +87,16 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
     ClientCertificateFiles files = ClientCertificateFiles.of(server.config());
     ServerCertificate own = server.credential().own();
     try {
-      SslContextBuilder builder =
-          Files.exists(files.certificate())
-              ? SslContextBuilder.forServer(
-                  PemFiles.privateKey(Files.readAllBytes(files.key())),
-                  PemFiles.chain(Files.readAllBytes(files.certificate())))
-              : SslContextBuilder.forServer(own.key(), own.certificate());
-      return builder
+      CertifiedKey shown =
+          server.ldap().certificate().isPresent() || Files.exists(files.certificate())
+              ? ClientCertificateFiles.inUse(server)
+              : new CertifiedKey(List.of(own.certificate()), own.key());
+      return SslContextBuilder.forServer(shown.key(), shown.chain())
           .sslProvider(SslProvider.JDK)
           .ciphers(CipherSuites.FORWARD_SECRET)
           .build()
           .newEngine(ByteBufAllocator.DEFAULT);
-    } catch (IOException | GeneralSecurityException e) {
+    } catch (IOException e) {
       throw new IllegalStateException("cannot read " + files.certificate() + " and its key", e);
     }
   }

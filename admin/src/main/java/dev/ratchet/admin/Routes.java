@@ -59,6 +59,7 @@ final class Routes implements HttpPort.Handler {
   private static final long SURVEY_LIFE_MILLIS = 1000;
 
   private final Server server;
+  private final MaintenanceClaim maintenance = new MaintenanceClaim();
   private final Replicas replicas;
   private final ReplicaOrders orders;
   private final ReplicaPositions positions;
@@ -230,6 +231,9 @@ final class Routes implements HttpPort.Handler {
         readiness.openedForReads();
         yield note;
       }
+      case "POST /api/maintenance" ->
+          new Note(maintenance.take(request.text("run"), System.nanoTime()));
+      case "POST /api/maintenance/end" -> new Note(maintenance.giveBack(request.text("run")));
       case "POST /api/drain" ->
           orders.drain(
               request.text("withdraw").isEmpty()

@@ -18,6 +18,7 @@ public final class DamagedState implements Remains {
   private final String damage;
   private final long servedUsn;
   private final SoundJournal journal;
+  private final @Nullable StoredLayers layers;
   private @Nullable StoredIdentity identity;
   private Optional<byte[]> summary = Optional.empty();
   private boolean lostSummary;
@@ -28,6 +29,13 @@ public final class DamagedState implements Remains {
    * @param servedUsn the last USN that the store has served, or 0 if it does not open
    */
   public DamagedState(Folder folder, String damage, long servedUsn) throws IOException {
+    this(folder, damage, servedUsn, null);
+  }
+
+  /** The same, for a store whose layers are known. */
+  public DamagedState(Folder folder, String damage, long servedUsn, @Nullable StoredLayers layers)
+      throws IOException {
+    this.layers = layers;
     this.folder = folder.path();
     this.damage = damage;
     this.servedUsn = servedUsn;
@@ -87,6 +95,11 @@ public final class DamagedState implements Remains {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public Optional<StoredLayers> layers() {
+    return Optional.ofNullable(layers);
   }
 
   public boolean hasJournal() {

@@ -236,7 +236,11 @@ public final class LdapServer implements AutoCloseable {
   }
 
   public Optional<X509Certificate> certificate() {
-    return Optional.ofNullable(certificates).map(LdapCertificate::shown);
+    return tls().map(checked -> checked.shown().chain().getFirst());
+  }
+
+  public Optional<LdapCertificate> tls() {
+    return Optional.ofNullable(certificates);
   }
 
   synchronized Optional<ServingRun> run() {

@@ -32,6 +32,7 @@ import dev.ratchet.ldap.message.Extensions;
 import dev.ratchet.ldap.settings.LdapSettings;
 import dev.ratchet.ldap.settings.Limits;
 import dev.ratchet.ldap.tls.LdapCertificate;
+import dev.ratchet.platform.PairFiles;
 import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetAddress;
@@ -132,6 +133,40 @@ class TlsTest {
     var mixed = new LdapSettings.TlsFiles(issue("a").certificateChain(), issue("b").privateKey());
     assertThatThrownBy(() -> new LdapServer(settings(mixed)))
         .hasMessageContainingAll("a.crt", "b.key");
+  }
+
+  @Test
+  void halfARenewalIsReportedAndTheNextStartHasTheLastGoodPair() throws Exception {
+    var live = issue("old");
+    var renewed = issue("renewed");
+    LdapCertificate running = new LdapCertificate(live);
+    Files.write(live.certificateChain(), Files.readAllBytes(renewed.certificateChain()));
+    running.reloadIfChanged();
+    assertThat(running.fault()).contains("is not the key of the certificate");
+
+    LdapCertificate restarted = new LdapCertificate(live);
+    assertThat(restarted.shown()).isEqualTo(running.shown());
+    assertThat(restarted.fault()).isEqualTo(running.fault());
+
+    Files.write(live.privateKey(), Files.readAllBytes(renewed.privateKey()));
+    restarted.reloadIfChanged();
+    assertThat(restarted.fault()).isEmpty();
+    assertThat(restarted.shown()).isEqualTo(new LdapCertificate(renewed).shown());
+    assertThat(new PairFiles(live.certificateChain(), live.privateKey()).hasKept()).isFalse();
+  }
+
+  @Test
+  void aCrashBetweenTheTwoFilesOfARenewalLeavesTheOldPair() throws Exception {
+    var live = issue("old");
+    var before = new LdapCertificate(live).shown();
+    PairFiles pair = new PairFiles(live.certificateChain(), live.privateKey());
+    String key = Files.readString(issue("renewed").privateKey());
+    for (int crashes = 0; crashes < 2; crashes++) {
+      // No file takes half a surrogate pair.
+      assertThatThrownBy(() -> pair.replace("\ud800", key)).isInstanceOf(IOException.class);
+      assertThat(live.privateKey()).hasContent(key);
+      assertThat(new LdapCertificate(live).shown()).isEqualTo(before);
+    }
   }
 
   @Test

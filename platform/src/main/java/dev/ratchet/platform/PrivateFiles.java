@@ -27,12 +27,17 @@ public final class PrivateFiles {
 
   /** Keeps the owner, the group and the mode, so that root leaves a file that the service reads. */
   public static void replace(Path link, String text) throws IOException {
+    replace(link, text, link);
+  }
+
+  /** Takes the owner, the group and the mode from the model, if that exists. */
+  static void replace(Path link, String text, Path model) throws IOException {
     Path file = Files.exists(link) ? link.toRealPath() : link;
     Path draft = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID());
     try {
       create(draft, text);
-      if (Files.exists(file)) {
-        PosixFileAttributes last = Files.readAttributes(file, PosixFileAttributes.class);
+      if (Files.exists(model)) {
+        PosixFileAttributes last = Files.readAttributes(model, PosixFileAttributes.class);
         var view = Files.getFileAttributeView(draft, PosixFileAttributeView.class);
         view.setOwner(last.owner());
         view.setGroup(last.group());
@@ -45,9 +50,19 @@ public final class PrivateFiles {
     }
   }
 
+  /** For a file that another program wrote. */
+  static void sync(Path link) throws IOException {
+    force(link);
+    syncFolderOf(link);
+  }
+
   private static void syncFolderOf(Path file) throws IOException {
-    try (var folder = FileChannel.open(file.toAbsolutePath().resolveSibling(""))) {
-      folder.force(true);
+    force(file.toAbsolutePath().resolveSibling(""));
+  }
+
+  private static void force(Path path) throws IOException {
+    try (var channel = FileChannel.open(path)) {
+      channel.force(true);
     }
   }
 }

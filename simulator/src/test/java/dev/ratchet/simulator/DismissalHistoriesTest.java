@@ -6,6 +6,7 @@ import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Histories about servers that have heard of a restore or a removal, and then hear no more. */
@@ -31,6 +32,33 @@ class DismissalHistoriesTest {
     OLD.forEach(server -> story.server(server).reopen());
     List.of("s3", "s4").forEach(story.server("A")::declareGone);
     story.until(() -> OLD.stream().map(story::server).allMatch(Machine::serving));
+  }
+
+  @Test
+  void aDiskOfARestoreThatWasGivenUpKeepsNobodyClosed() {
+    Story story = Story.of(5);
+    story.network("ABC DE");
+    restoreOnDAndE(story, story.snapshot("D"));
+    story.seconds(5);
+    DiskImage mistaken = story.snapshot("E");
+    story.cluster.heal();
+    story.seconds(30);
+    story.server("D").crash();
+    story.server("E").crash();
+    OLD.forEach(server -> story.server(server).reopen());
+    story.cluster.wipe(story.server("D"));
+    story.cluster.wipe(story.server("E"));
+    story.until(
+        () -> Stream.of("A", "B", "C", "D", "E").map(story::server).allMatch(Machine::serving));
+    story.seconds(5);
+
+    story.revert("E", mistaken);
+    story.seconds(30);
+    story.restart("C");
+    story.seconds(40);
+
+    assertThat(story.server("C").serving()).isTrue();
+    assertThat(story.server("E").serving()).isFalse();
   }
 
   @Test

@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.check.ServiceGoesOn;
+import dev.ratchet.simulator.world.Damage;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Room;
 import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimSession;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,26 @@ class LayerHistoriesTest {
     assertThat(story.notices("E", Notice.RESEEDING)).isZero();
     story.settle();
     assertThat(story.status("E").lastUsn()).isEqualTo(story.status("A").lastUsn());
+  }
+
+  @Test
+  void anOldCopyRepairsADamagedServerThatHasMounted() {
+    Story story = Story.of(5, SMALL_BACKLOGS);
+    DiskImage backup = story.snapshot("A");
+    List<Fact> missed = beginFetch(story);
+    story.settle();
+    assertThat(story.notices("E", Notice.MOUNTED)).isPositive();
+    story.seconds(10);
+    Fact last = story.save("E");
+
+    List<String> all = List.of("A", "B", "C", "D", "E");
+    all.forEach(server -> story.server(server).crash());
+    story.server("E").findDamage(EnumSet.of(Damage.STORE), 0);
+    story.revert("A", backup);
+    story.until(() -> !story.server("E").awaitsRepair());
+
+    assertThat(Stream.concat(missed.stream(), Stream.of(last)))
+        .allMatch(write -> story.server("E").held().get(write.index()));
   }
 
   @Test

@@ -52,6 +52,16 @@ class AuditSyslogTest {
       awaitAll(cluster, "r0");
 
       Programs.run("kill", "-STOP", rsyslog.pid()).ok();
+      add(cluster, "unread", 3); // The sockets take these.
+      cluster.awaitMetric("s0", "ratchet_audit_syslog_failing 1");
+      cluster.lab("stop", "s0").ok();
+      killCollector();
+      startCollector(cluster, "127.0.0.1");
+      cluster.lab("start", "s0").ok();
+      cluster.awaitServing("s0");
+      awaitAll(cluster, "s0");
+
+      Programs.run("kill", "-STOP", rsyslog.pid()).ok();
       add(cluster, "x".repeat(900), 700); // More than the sockets hold.
       killCollector();
       cluster.awaitMetric("s0", "ratchet_audit_syslog_failing 1");

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +171,8 @@ class BackupTest {
       Path backup = scratch.resolve("removed.backup");
       own.lab("kill", "s2").ok();
       Cluster.eventually(() -> own.ratchet("remove", "s2").ok());
+      String collector = LabServer.HOST + ":" + own.lab().server("s2").ports().admin();
+      Cluster.eventually(() -> own.ratchet("settings", "set", "audit-syslog", collector).ok());
       own.ratchet("backup", backup, "--server", "s0").ok();
       own.lab("kill", "s0", "s1").ok();
       LabServer host = own.lab().server("s2");
@@ -181,8 +184,13 @@ class BackupTest {
       ratchet("restore", backup, "--data", host.data()).ok();
       ratchet("fork", "--config", host.config(), "--credentials", own.lab().credentials()).ok();
 
+      Map<String, String> before = Map.of("s0", own.log("s0"), "s2", own.log("s2"));
       own.lab().start(List.of("s0", "s2"));
       own.awaitServing("s0", "s2");
+      for (String server : List.of("s0", "s2")) {
+        assertThat(own.log(server).substring(before.get(server).length()))
+            .doesNotContain("audit log", "audit-syslog");
+      }
     }
   }
 
@@ -218,6 +226,10 @@ class BackupTest {
       Path partial = folder.resolve("partial");
       own.ratchet("backup", partial).failsWith("may lack the last writes of the site " + site);
       assertThat(ratchet("export", "--backup", partial).ok()).contains("uid: beyond");
+      Path nightly = folder.resolve("nightly");
+      ratchet("backup", nightly, "--config", own.lab().server("s0").config())
+          .failsWith("may lack the last writes of the site " + site);
+      assertThat(ratchet("export", "--backup", nightly).ok()).contains("uid: beyond");
       Path text = folder.resolve("ldif");
       own.ratchet("export", "--server", "s0", "--out", text).failsWith("of the sites");
       assertThat(text).content().startsWith("# This export may lack").contains("uid: within");

@@ -77,6 +77,31 @@ final class CloneCertificateTest {
     assertThatIOException()
         .isThrownBy(() -> client.post(signer, "certificate", request, Issuer.Issued.class))
         .withMessageContaining("reaches no server");
+
+    Files.move(authority, home.resolve("safe"));
+    cluster.awaitStatus("It cannot sign with its certificate-authority");
+  }
+
+  @Test
+  void aCertificateOfARemovedServerIsForOthersAndAShortLifeIsNoAlarm() throws IOException {
+    startClone("");
+    eventually(() -> assertThat(readiness()).contains("its certificate is for other servers"));
+    cluster.awaitStatus("names other servers, and not " + HOST);
+    stopClone();
+    eventually(() -> cluster.ratchet("remove", "clone").ok());
+
+    Path credentials = cluster.lab().credentials();
+    Programs.run(
+            "sh",
+            "-c",
+            "cd $0 && openssl req -x509 -newkey rsa:2048 -nodes -days 7 -subj /CN=gone -addext subjectAltName=IP:$1 -keyout ldap.key -out ldap.crt",
+            credentials,
+            HOST)
+        .ok();
+
+    cluster.awaitStatus("names other servers, and not " + LabServer.HOST);
+    cluster.awaitHttpStatus("s0", "ready", 503);
+    assertThat(cluster.ratchet("status").ok()).doesNotContain("The tls-certificate ends");
   }
 
   @Test

@@ -7,7 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
+import dev.ratchet.admin.api.HistoryPage;
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.lab.Disks;
+import dev.ratchet.peer.trust.Keyring;
+import dev.ratchet.server.setup.Credentials;
+import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +37,10 @@ class HistoryKeepersTest {
       }
     }
 
+    List<String> keepers = keepers(cluster);
+    cluster
+        .ratchet("status", "--safe-to-revert", keepers.getFirst(), keepers.getLast(), "--wait", 0)
+        .failsWith("no other server that keeps the history");
     for (String server : new String[] {"s0", "s1", "s2"}) {
       cluster.ratchet("status", "--safe-to-revert", server, "--wait", 60).ok();
       cluster.lab("kill", server).ok();
@@ -47,5 +58,18 @@ class HistoryKeepersTest {
       assertThat(history.lines().filter(line -> line.contains(UNIT)).count()).isEqualTo(CHANGES);
       assertThat(history.lines().toList().getLast()).endsWith("\"gaps\": []}");
     });
+  }
+
+  static List<String> keepers(Cluster cluster) throws IOException {
+    Keyring keyring = Credentials.load(cluster.lab().credentials());
+    return new AdminClient(() -> keyring, Cluster.PATIENCE)
+            .get(
+                cluster.lab().server("s0").consoleUrl(),
+                "history/keepers",
+                HistoryPage.Keepers.class)
+            .members()
+            .stream()
+            .map(Member::name)
+            .toList();
   }
 }

@@ -9,6 +9,7 @@ import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.lab.LabServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -80,6 +81,44 @@ final class MaintainTest {
       cluster.lab("kill", "s2").ok();
       maintain(cluster, command, "s0", "--wait", 1).failsWith("not healthy", "s2");
       assertThat(scratch.resolve("progress")).doesNotExist();
+    }
+  }
+
+  @Test
+  void aLiveRunIsNotResumedAndADeadServerCanBeLeftOut() throws Exception {
+    try (Cluster cluster = Cluster.up("--servers", 4)) {
+      cluster.ratchet("status", "--check", "--wait", 90).ok();
+      List<String> others = new ArrayList<>(List.of("s0", "s1", "s2", "s3"));
+      List<String> keepers = HistoryKeepersTest.keepers(cluster);
+      others.removeAll(keepers);
+      String dead = keepers.getLast();
+      cluster.lab("kill", dead).ok();
+      cluster.awaitStatus("Does not reach " + dead);
+      Path hold = Files.createFile(scratch.resolve("hold"));
+      Path ran = scratch.resolve("ran");
+      String command =
+          "echo $RATCHET_SERVER >>%s; while test -e %s; do sleep 1; done".formatted(ran, hold);
+      Object[] options = {others.getFirst(), "--without", dead, "--notice", 0};
+      FutureTask<Outcome> first = new FutureTask<>(() -> maintain(cluster, command, options));
+      new Thread(first).start();
+      try {
+        eventually(() -> assertThat(ran).exists());
+        maintain(cluster, command, "--resume").failsWith("still going");
+        maintain(cluster, command).failsWith("still going");
+        Path elsewhere = Files.copy(scratch.resolve("progress"), scratch.resolve("elsewhere"));
+        Files.write(elsewhere, Files.readAllLines(elsewhere).subList(0, 2));
+        cluster
+            .ratchet("maintain", "--run", command, "--progress", elsewhere, "--resume", "--wait", 1)
+            .failsWith("another run is still going");
+      } finally {
+        Files.delete(hold);
+      }
+      first.get().ok();
+      assertThat(ran).hasContent(others.getFirst());
+
+      cluster
+          .ratchet("status", "--safe-to-revert", keepers.getFirst(), "--wait", 0)
+          .failsWith("no other server that keeps the history");
     }
   }
 

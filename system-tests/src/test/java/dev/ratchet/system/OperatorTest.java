@@ -88,7 +88,8 @@ class OperatorTest {
   void partitionMakesRevertUnsafeAndLeavesConflictsToResolve() throws IOException {
     String ward = "dn: ou=ward," + BASE + "\n";
     cluster.modify("s0", ward + "objectClass: organizationalUnit\nou: ward\n").ok();
-    cluster.ratchet("status", "--safe-to-revert", "s0", "s1", "--wait", 60).ok();
+    // The founder keeps the history, and stays.
+    cluster.ratchet("status", "--safe-to-revert", "s1", "s2", "--wait", 60).ok();
     cluster.ratchet("verify").ok();
     cluster.lab("partition", "s0,s2", "s1,s3").ok();
     try {

@@ -16,4 +16,9 @@ public record Reach(
     boolean cutOff, boolean refusesWrites, List<String> missing, boolean alone, boolean behind) {
   /** Also stands for a server that says nothing of its reach. */
   public static final Reach FULL = new Reach(false, false, List.of(), false, false);
+
+  Reach without(List<String> excused) {
+    List<String> others = missing.stream().filter(address -> !excused.contains(address)).toList();
+    return new Reach(cutOff, refusesWrites, others, alone, behind);
+  }
 }

@@ -137,7 +137,15 @@ public record ServerReport(
   }
 
   public boolean healthy() {
-    return serving() && witnessInReach && alarms.isEmpty() && reach.equals(Reach.FULL);
+    return healthyWithout(List.of());
+  }
+
+  /** Whether it is healthy, apart from not reaching the servers at those addresses. */
+  public boolean healthyWithout(List<String> excused) {
+    return serving()
+        && witnessInReach
+        && alarms.isEmpty()
+        && reach.without(excused).equals(Reach.FULL);
   }
 
   /** A server that is cut off or stalled may not know its lag, but its suppliers do. */

@@ -2,6 +2,7 @@ package dev.ratchet.admin.certificate;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.ldap.tls.PemFiles;
@@ -18,7 +19,6 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Signs certificates for the cluster's servers, on one that has {@code certificate-authority}. */
 public record Issuer(Server server, Replicas replicas) {
@@ -30,7 +30,7 @@ public record Issuer(Server server, Replicas replicas) {
   /** A certificate and its key, as PEM. It is empty from a server that signs none. */
   public record Issued(String pem) {}
 
-  /** It names only a listed server's host, and what this authority has signed before. */
+  /** It names only a listed server, and what this authority has signed before. */
   public Issued issue(Request request) throws IOException {
     Path directory = server.config().path(Setting.CERTIFICATE_AUTHORITY).orElse(null);
     if (directory == null) {
@@ -45,20 +45,20 @@ public record Issuer(Server server, Replicas replicas) {
       throw new HttpRefusal(403, "the signer reaches no server of the cluster on that host");
     }
     List<String> names =
-        Stream.concat(Stream.of(request.host()), signedNames(request, authority).stream())
-            .distinct()
-            .toList();
+        signedNames(request, authority)
+            .extendedTo(
+                request.host(), replicas.pastAndPresent().stream().map(Member::host).toList());
     Issued issued = new Issued(authority.issue(names).pem());
     LOG.log(Level.INFO, "signed a certificate for " + Wording.safe(String.join(", ", names)));
     return issued;
   }
 
-  private static List<String> signedNames(Request request, ClientAuthority authority) {
+  private static CertificateNames signedNames(Request request, ClientAuthority authority) {
     try {
       for (X509Certificate last : PemFiles.chain(request.certificate().getBytes(US_ASCII))) {
         if (authority.signed(last)) {
           last.verify(authority.certificate().getPublicKey());
-          return CertificateNames.of(last).all();
+          return CertificateNames.of(last);
         }
       }
     } catch (GeneralSecurityException e) {

@@ -39,6 +39,7 @@ public record Renewal(Server server, Replicas replicas, AdminClient client) {
   private static final Duration NOTICE = Duration.ofDays(31);
 
   public void start() {
+    new CertificateWatch(server).signerAlarm().ifPresent(alarm -> LOG.log(Level.WARNING, alarm));
     repeat(this::renewIfDue);
   }
 
@@ -101,7 +102,10 @@ public record Renewal(Server server, Replicas replicas, AdminClient client) {
     try {
       List<Member> members = replicas.members();
       Optional<X509Certificate> due =
-          watch.certificate().filter(_ -> watch.isForOthers(members) || watch.endsWithin(NOTICE));
+          watch
+              .certificate()
+              .filter(
+                  _ -> watch.isForOthers(replicas.pastAndPresent()) || watch.endsWithin(NOTICE));
       if (due.isEmpty()) {
         return false;
       } else if (server.config().has(Setting.CERTIFICATE_COMMAND)) {
@@ -119,6 +123,14 @@ public record Renewal(Server server, Replicas replicas, AdminClient client) {
 
   private static void runCommand(ServerProcess server) throws IOException {
     ClientCertificateFiles files = ClientCertificateFiles.of(server.config());
+    try {
+      files.pair().beginChange();
+    } catch (IOException e) {
+      // The command may have rights that the server lacks.
+      LOG.log(
+          Level.WARNING,
+          "cannot save the present certificate before its renewal: " + Failures.describe(e));
+    }
     new ShellCommand(server.config().text(Setting.CERTIFICATE_COMMAND), COMMAND_LIMIT)
         .run(
             Map.of(

@@ -100,8 +100,8 @@ public final class Survey {
         .min(
             Comparator.comparing((ServerReport report) -> !report.serving())
                 .thenComparing(report -> report.reach().behind() || report.reach().alone())
-                .thenComparing(report -> !report.alarms().isEmpty())
-                .thenComparingLong(report -> -sides.votersBeside(report)))
+                .thenComparingLong(report -> -sides.votersBeside(report))
+                .thenComparing(report -> !report.alarms().isEmpty()))
         .orElseThrow(() -> new IOException("no server answered. " + reports.getFirst().nextStep()));
   }
 

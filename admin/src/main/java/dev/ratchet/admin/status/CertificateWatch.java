@@ -1,11 +1,15 @@
 package dev.ratchet.admin.status;
 
 import dev.ratchet.admin.api.Member;
+import dev.ratchet.ldap.tls.LdapCertificate;
 import dev.ratchet.peer.trust.CertificateNames;
+import dev.ratchet.peer.trust.ClientAuthority;
+import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.server.ServerProcess;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.Setting;
+import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -43,7 +47,7 @@ public record CertificateWatch(ServerProcess server) {
     }
   }
 
-  Optional<Instant> expiry() {
+  private Optional<Instant> expiry() {
     return certificate().map(shown -> shown.getNotAfter().toInstant());
   }
 
@@ -62,6 +66,8 @@ public record CertificateWatch(ServerProcess server) {
   /**
    * Whether it names another server and not this one, as a clone's does. One that names no server
    * at all is for a balancer's name, and is right for each.
+   *
+   * @param members those that have left too, since an image outlasts its server
    */
   public boolean isForOthers(List<Member> members) {
     Config config = server.config();
@@ -82,11 +88,42 @@ public record CertificateWatch(ServerProcess server) {
               .formatted(server.config().host()));
     }
     expiry()
-        .filter(end -> end.isBefore(Instant.now().plus(NOTICE)))
+        .filter(_ -> endsWithin(NOTICE))
         .ifPresent(end ->
             alarms.add(
                 "The tls-certificate ends at %s. Replace it, or renew it with ratchet certificate."
                     .formatted(Wording.time(end))));
+    server
+        .ldap()
+        .tls()
+        .map(LdapCertificate::fault)
+        .filter(fault -> !fault.isEmpty())
+        .ifPresent(fault ->
+            alarms.add(
+                "It shows its last good certificate, because %s. Mend those files before it restarts."
+                    .formatted(fault)));
+    signerAlarm().ifPresent(alarms::add);
     return alarms;
+  }
+
+  /** Why a server with {@code certificate-authority} would fail a clone or a renewal. */
+  public Optional<String> signerAlarm() {
+    Path directory = server.config().path(Setting.CERTIFICATE_AUTHORITY).orElse(null);
+    if (directory == null) {
+      return Optional.empty();
+    }
+    try {
+      ClientAuthority authority =
+          Credentials.loadAuthority(directory)
+              .orElseThrow(() -> new IOException("it can read no signing key in " + directory));
+      return certificate()
+          .filter(own -> ClientAuthority.anySigned(own) && !authority.signed(own))
+          .map(_ ->
+              "Its certificate-authority is not the one that signed its own certificate, so it renews none from that one. See \"Changing the authority\" in docs/secrets.md.");
+    } catch (IOException e) {
+      return Optional.of(
+          "It cannot sign with its certificate-authority: %s. See docs/secrets.md for where that directory belongs."
+              .formatted(Failures.describe(e)));
+    }
   }
 }

@@ -22,6 +22,7 @@ import dev.ratchet.server.config.Setting;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -101,11 +102,7 @@ public final class Metrics {
         replicas.conflicts(),
         "Entries that lost a name or parent, or share a number.");
     m.value("clock_seconds", Instant.now().getEpochSecond(), "This machine's clock.");
-    new CertificateWatch(server)
-        .expiry()
-        .map(Instant::getEpochSecond)
-        .ifPresent(end ->
-            m.value("certificate_expiry_timestamp_seconds", end, "When the tls-certificate ends."));
+    m.certificate(new CertificateWatch(server));
     m.value(
         "read_only_followers",
         Source.of(server).map(Source::followers).orElse(List.of()).stream()
@@ -139,14 +136,7 @@ public final class Metrics {
         server.config().duration(Setting.OFFLINE_LIMIT).toSeconds(),
         "It closes once it is this stale.");
     m.value("read_only_passwords", status.passwords(), "Accounts whose passwords it holds.");
-    server
-        .ldap()
-        .certificate()
-        .ifPresent(shown ->
-            m.value(
-                "certificate_expiry_timestamp_seconds",
-                shown.getNotAfter().toInstant().getEpochSecond(),
-                "When the tls-certificate ends."));
+    m.certificate(new CertificateWatch(server));
     m.process(
         server.ldap().metrics(),
         Map.of(
@@ -156,6 +146,19 @@ public final class Metrics {
             server.config().data().toFile().getUsableSpace()),
         server.directory());
     return m.out.text();
+  }
+
+  private void certificate(CertificateWatch watch) {
+    if (watch.certificate().orElse(null) instanceof X509Certificate shown) {
+      value(
+          "certificate_start_timestamp_seconds",
+          shown.getNotBefore().toInstant().getEpochSecond(),
+          "When the tls-certificate began.");
+      value(
+          "certificate_expiry_timestamp_seconds",
+          shown.getNotAfter().toInstant().getEpochSecond(),
+          "When the tls-certificate ends.");
+    }
   }
 
   private void process(LdapMetrics ldap, Map<String, Long> named, Optional<Directory> directory) {

@@ -1,6 +1,7 @@
 package dev.ratchet.admin.status;
 
 import dev.ratchet.admin.api.ServerReport;
+import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.platform.Periodic;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.ReplicaStatus;
@@ -52,7 +53,7 @@ public final class ReadinessCheck {
   public void sample() {
     try {
       trouble = troubleIn(server.ask(Replica::status).join());
-    } catch (CompletionException betweenRuns) {
+    } catch (CompletionException | HttpRefusal betweenRuns) {
       trouble = "";
     }
     sampledNanos = System.nanoTime();
@@ -71,7 +72,7 @@ public final class ReadinessCheck {
       samplesToRejoin = CALM_SAMPLES;
       return "it reaches too few of its site";
     }
-    if (new CertificateWatch(server).isForOthers(Replicas.members(status))) {
+    if (new CertificateWatch(server).isForOthers(replicas.pastAndPresent())) {
       return "its certificate is for other servers";
     }
     if (samplesToRejoin > 0 && status.catchUp() == null) {

@@ -140,9 +140,11 @@ public final class Replicas {
   public ServerReport report() {
     ReplicaStatus status;
     List<String> removed;
+    List<Member> everyone;
     try {
       status = status();
       removed = removedWithSecret();
+      everyone = pastAndPresent();
     } catch (HttpRefusal betweenRuns) {
       return ServerReport.without(self(), "restarting", String.valueOf(betweenRuns.getMessage()));
     }
@@ -158,7 +160,7 @@ public final class Replicas {
       raised.add(
           "It cannot give out numbers, so adds are refused. Check that it reaches most voters.");
     }
-    raised.addAll(new CertificateWatch(server).alarms(members(status)));
+    raised.addAll(new CertificateWatch(server).alarms(everyone));
     if (status.state() == ReplicaStatus.State.SERVING && !status.knowsTime()) {
       raised.add("The clocks in its reach disagree, so it refuses writes. Set them right.");
     }
@@ -245,6 +247,13 @@ public final class Replicas {
 
   public List<Member> members() {
     return members(status());
+  }
+
+  /** With the servers that were removed, or have left by their silence. */
+  public List<Member> pastAndPresent() {
+    return ask(replica -> replica.operator().pastAndPresent()).stream()
+        .map(Replicas::member)
+        .toList();
   }
 
   static List<Member> members(ReplicaStatus status) {

@@ -3,10 +3,10 @@ package dev.ratchet.admin.syslog;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.security.audit.AuditReader;
+import dev.ratchet.server.ServerProcess;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.Setting;
 import dev.ratchet.server.setup.Setup;
-import java.io.EOFException;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,29 +26,32 @@ public final class AuditSender {
   private static final System.Logger LOG = System.getLogger(ServerLog.EVENTS);
   private static final Duration TAIL = Duration.ofMillis(100);
   private static final Duration RETRY = Duration.ofSeconds(2);
-  private static final Duration STALL = Duration.ofSeconds(60);
 
+  /** How long a connection takes lines before it is ended, to learn that they have arrived. */
+  private static final Duration TURN = Duration.ofSeconds(10);
+
+  private final ServerProcess server;
   private final Config config;
   private final Path file;
   private final AuditReader reader;
   private final Consumer<String> warning;
   private String trouble = "";
-  private volatile long progressNanos;
 
   // Null until a collector is named.
   private @Nullable Bookmark saved;
   private String gap = "";
 
-  private AuditSender(Config config, Consumer<String> warning) {
-    this.config = config;
+  private AuditSender(ServerProcess server, Consumer<String> warning) {
+    this.server = server;
+    config = server.config();
     this.warning = warning;
     file = Objects.requireNonNullElse(new Setup(config).auditLog(), Path.of(""));
     reader = new AuditReader(file);
   }
 
   /** Runs until the process ends. {@code warning} gets the trouble, or an empty text at its end. */
-  public static void start(Config config, Consumer<String> warning) {
-    Thread.ofPlatform().name("audit-syslog").daemon().start(new AuditSender(config, warning)::run);
+  public static void start(ServerProcess server, Consumer<String> warning) {
+    Thread.ofPlatform().name("audit-syslog").daemon().start(new AuditSender(server, warning)::run);
   }
 
   private void run() {
@@ -76,73 +78,65 @@ public final class AuditSender {
     if (file.toString().isEmpty()) {
       throw new IOException("its audit-log is none");
     }
-    Unconfirmed sent = new Unconfirmed(bookmark(), System.nanoTime());
-    CompletableFuture<IOException> ending = new CompletableFuture<>();
-    try (Collector collector = new Collector(address, config)) {
-      progressNanos = System.nanoTime();
-      Thread.ofPlatform().name("audit-syslog-watch").daemon().start(() -> watch(collector, ending));
+    Unconfirmed read = new Unconfirmed(bookmark(), System.nanoTime());
+    Collector collector = open(address);
+    try {
       String before = gap;
       gap =
           "the connection ended, so the lines before this may be missing or repeated; see their sequenceId";
       collector.sendGap(before);
-      long began = progressNanos;
+      Stretch sent = new Stretch(read.end(), 0);
+      long began = System.nanoTime();
       while (config.endpoint(Setting.AUDIT_SYSLOG).equals(Optional.of(address))) {
-        if (ending.isDone()) {
-          throw ending.join();
-        }
-        sendSome(collector, sent);
-        progressNanos = System.nanoTime();
-        save(sent.afterClose(progressNanos));
-        // A collector that refuses this server's certificate says so only after the handshake.
-        if (progressNanos - began > RETRY.toNanos()) {
+        sent = sendSome(collector, sent);
+        long age = System.nanoTime() - began;
+        if (trouble.isEmpty() ? sent.bytes > 0 && age > TURN.toNanos() : age > RETRY.toNanos()) {
+          // A collector that dies closes its end too. The next connection then breaks with it.
+          try (Collector last = collector) {
+            collector = open(address);
+            last.confirm();
+          }
+          began = System.nanoTime();
+          read.add(sent.end, sent.bytes, began);
+          sent = new Stretch(sent.end, 0);
           report("");
         }
+        save(read.afterClose(System.nanoTime()));
       }
     } catch (IOException e) {
-      // Only one thread is told of a reset. To the other it looks like an orderly close.
-      save(sent.afterBreak());
-      throw ending.getNow(e);
+      save(read.afterBreak());
+      throw e;
+    } finally {
+      collector.close();
     }
   }
 
-  private void sendSome(Collector collector, Unconfirmed sent) throws IOException {
-    AuditReader.Chunk chunk = reader.after(sent.end().position());
+  private Collector open(InetSocketAddress address) throws IOException {
+    return new Collector(address, Collector.context(server), config.host());
+  }
+
+  /** What one connection has sent. */
+  private record Stretch(Bookmark end, long bytes) {}
+
+  private Stretch sendSome(Collector collector, Stretch sent) throws IOException {
+    AuditReader.Chunk chunk = reader.after(sent.end.position());
     if (chunk.afterGap()) {
       String text =
           "a file of the audit log was deleted or moved away, and lines of it may never have been sent";
       LOG.log(Level.WARNING, text);
       collector.sendGap(text);
     }
-    long number = sent.end().lines();
+    long number = sent.end.lines();
     long bytes = 0;
     for (byte[] line : chunk.lines()) {
       collector.send(line, ++number);
       bytes += line.length;
     }
     collector.flush();
-    if (bytes > 0) {
-      sent.add(new Bookmark(chunk.end(), number), bytes, System.nanoTime());
-    }
     if (bytes < AuditReader.CHUNK_BYTES / 2) {
       LockSupport.parkNanos(TAIL.toNanos());
     }
-  }
-
-  /**
-   * A write would find the end of the connection late, and wait for ever for a frozen collector.
-   */
-  private void watch(Collector collector, CompletableFuture<IOException> ending) {
-    try (collector) {
-      while (!collector.awaitClose(RETRY)) {
-        if (System.nanoTime() - progressNanos > STALL.toNanos()) {
-          ending.complete(new IOException("the collector takes nothing"));
-          return;
-        }
-      }
-      ending.complete(new EOFException("the collector closed the connection"));
-    } catch (IOException e) {
-      ending.complete(e);
-    }
+    return bytes == 0 ? sent : new Stretch(new Bookmark(chunk.end(), number), sent.bytes + bytes);
   }
 
   private Bookmark bookmark() throws IOException {

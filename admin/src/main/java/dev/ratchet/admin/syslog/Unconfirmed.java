@@ -5,13 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What one connection has sent and may not have delivered. Syslog confirms nothing, so a line
- * counts as delivered once it is some seconds old. If the collector is lost, it must also have been
- * pushed out of the sockets' buffers.
+ * What the collector has read, and may not have stored yet. A line counts as stored some seconds
+ * later. If the collector is lost, and its queue with it, it must also have read a megabyte more.
  */
 final class Unconfirmed {
   private static final long NANOS = Duration.ofSeconds(10).toNanos();
-  private static final long BUFFERED_BYTES = 8L * Collector.SEND_BUFFER_BYTES;
+  private static final long BUFFERED_BYTES = 1 << 20;
 
   private record Sent(Bookmark end, long bytes, long nanos) {}
 

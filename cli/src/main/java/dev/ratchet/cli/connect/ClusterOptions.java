@@ -171,7 +171,11 @@ public final class ClusterOptions {
   private static String operator() throws IOException {
     return Objects.requireNonNullElse(System.getenv("SUDO_USER"), System.getProperty("user.name"))
         + "@"
-        + Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).getFirst();
+        + hostName();
+  }
+
+  public static String hostName() throws IOException {
+    return Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).getFirst();
   }
 
   private static Member contact(String url) {

@@ -7,9 +7,12 @@ import dev.ratchet.admin.api.Messages.Change;
 import dev.ratchet.admin.api.Messages.Children;
 import dev.ratchet.admin.api.Messages.EntryView;
 import dev.ratchet.admin.api.Messages.Note;
+import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.admin.client.Survey;
 import dev.ratchet.platform.Wording;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +33,18 @@ public final class OneServer {
   public Session connect() throws IOException {
     ClusterOptions.Connection connection = target.connect();
     return new Session(connection.client(), connection.server(name));
+  }
+
+  /** Without a name, it looks beyond the first contacts for the side of a cut with most voters. */
+  public Session connectToMostVoters() throws IOException {
+    if (name != null) {
+      return connect();
+    }
+    ClusterOptions.Connection connection = target.connect();
+    List<ServerReport> reports =
+        new ArrayList<>(Survey.ask(connection.client(), connection.contacts()));
+    reports.addAll(connection.survey().servers());
+    return new Session(connection.client(), Survey.best(reports).server());
   }
 
   /** All of a command's requests go to one server, so each sees the earlier ones' writes. */

@@ -63,7 +63,7 @@ public final class BackupCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--keep needs a number above 0, and a directory in place of FILE");
     }
-    OneServer.Session session = server.connect();
+    OneServer.Session session = server.connectToMostVoters();
     OpenPgp.Content plain = out -> download(session, out);
     OpenPgp.Content content = publicKeys.isEmpty() ? plain : OpenPgp.encrypted(plain, publicKeys);
     if (target.toString().equals("-")) {

@@ -3,6 +3,8 @@ package dev.ratchet.cli.copy;
 import dev.ratchet.cli.connect.ClusterOptions;
 import dev.ratchet.cli.connect.HostNames;
 import dev.ratchet.server.config.Config;
+import dev.ratchet.server.config.ConfigException;
+import dev.ratchet.server.config.Setting;
 import dev.ratchet.server.setup.Fork;
 import dev.ratchet.server.setup.FoundingTicket;
 import java.io.IOException;
@@ -18,7 +20,8 @@ import picocli.CommandLine.Option;
     name = "fork",
     description = {
       "Turn a stopped copy of a server into a separate directory, for tests.",
-      "It keeps every entry and password, and can never replicate with the original again."
+      "It keeps every entry and password, and can never replicate with the original again.",
+      "It unsets the cluster's audit-syslog."
     })
 public final class ForkCommand implements Callable<Integer> {
   @Option(
@@ -41,7 +44,7 @@ public final class ForkCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Path copy = data != null ? data : Config.load(config).data();
+    Path copy = data != null ? data : dataOf(Config.load(config));
     Path authority =
         new Fork(copy, credentials, hosts.names)
             .run(FoundingTicket.issue(null, System.err::println));
@@ -55,5 +58,15 @@ public final class ForkCommand implements Callable<Integer> {
         """,
         copy, credentials, authority);
     return 0;
+  }
+
+  private Path dataOf(Config own) {
+    if (own.has(Setting.AUDIT_SYSLOG)) {
+      throw new ConfigException(
+          "take audit-syslog out of "
+              + config
+              + " first, or the tests would appear in the real audit log");
+    }
+    return own.data();
   }
 }

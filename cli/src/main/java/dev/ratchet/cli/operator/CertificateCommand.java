@@ -105,7 +105,7 @@ public final class CertificateCommand implements Callable<Integer> {
     if (Files.exists(file)) {
       X509Certificate last = read(file);
       String issuer = last.getIssuerX500Principal().getName();
-      boolean changeOver = authorityDirectory != null && issuer.startsWith("CN=Ratchet ");
+      boolean changeOver = authorityDirectory != null && ClientAuthority.anySigned(last);
       if (!authority.signed(last) && !changeOver) {
         throw new IOException(
             "%s comes from %s; renew it there".formatted(file, Wording.safe(issuer)));

@@ -96,35 +96,37 @@ public final class MaintainCommand implements Callable<Integer> {
       readOnly.forEach(wave ->
           System.out.println(
               Wording.safe("Read-only: " + String.join(", ", ReadOnlyWaves.names(wave)))));
-      printWaves(cluster, chosen);
+      printWaves(cluster, chosen, HistoryKeepers.of(connection.client(), cluster));
       return 0;
     }
-    MaintenanceProgress progress = new MaintenanceProgress(progressFile, command);
-    if (resume) {
-      progress.resume();
-    } else {
-      progress.requireNone();
+    if (!resume) {
+      MaintenanceProgress.requireNone(progressFile);
       troubled(cluster, excused)
           .forEach(report ->
               System.err.println(
                   Wording.safe("Waiting for " + report.server().name() + " to be healthy.")));
       requireNoTrouble(
           connection.surveyUntil(now -> troubled(now, excused).isEmpty(), patience()), excused);
-      progress.begin();
     }
-    try {
+    String run = ClusterOptions.hostName() + ":" + progressFile.toAbsolutePath().normalize();
+    MaintenanceProgress progress = MaintenanceProgress.open(progressFile, command, resume);
+    try (progress;
+        var lock = new MaintenanceLock(connection.client(), cluster, run, patience())) {
       // First, since a read-only server must know the format that an upgrade ends in.
       for (List<ReadOnlyReport> wave : readOnly) {
+        lock.hold();
         walk(waves, wave, progress);
       }
-      walk(connection, chosen, excused, progress);
+      walk(connection, chosen, excused, progress, lock);
+      progress.end();
+    } catch (MaintenanceLock.Taken e) {
+      throw e;
     } catch (IOException e) {
       throw new IOException(
           e.getMessage()
               + ". Put that right, and run this again with --resume. To let the drained servers serve meanwhile: ratchet drain --end",
           e);
     }
-    progress.end();
     System.out.printf(
         "Done: %d of %d servers, and all are back.%n",
         chosen.size() + readOnly.stream().mapToInt(List::size).sum(),
@@ -166,10 +168,11 @@ public final class MaintainCommand implements Callable<Integer> {
     return chosen;
   }
 
-  private static void printWaves(ClusterReport cluster, List<String> chosen) {
+  private static void printWaves(
+      ClusterReport cluster, List<String> chosen, HistoryKeepers keepers) {
     List<ServerReport> left = new ArrayList<>(among(cluster, chosen));
     for (int number = 1; !left.isEmpty(); number++) {
-      List<ServerReport> wave = Waves.next(cluster.servers(), left);
+      List<ServerReport> wave = Waves.next(cluster.servers(), left, keepers);
       System.out.println(
           Wording.safe("Wave " + number + ": " + String.join(", ", Drainer.names(wave))));
       left.removeAll(wave);
@@ -180,12 +183,14 @@ public final class MaintainCommand implements Callable<Integer> {
       ClusterOptions.Connection connection,
       List<String> chosen,
       List<String> excused,
-      MaintenanceProgress progress)
+      MaintenanceProgress progress,
+      MaintenanceLock lock)
       throws IOException, InterruptedException {
     Drainer drainer = new Drainer(connection);
     // A run that stopped may have left any of them drained.
     List<String> away = chosen;
     while (true) {
+      lock.hold();
       ClusterReport cluster = bringBack(drainer, away, excused);
       List<String> left = new ArrayList<>(chosen);
       left.removeAll(progress.done());
@@ -194,7 +199,10 @@ public final class MaintainCommand implements Callable<Integer> {
         return;
       }
       List<ServerReport> wave =
-          Waves.next(cluster.servers(), left.stream().map(cluster::server).toList());
+          Waves.next(
+              cluster.servers(),
+              left.stream().map(cluster::server).toList(),
+              HistoryKeepers.of(connection.client(), cluster));
       RevertSafety safety = drainer.drain(cluster, wave, notice, patience());
       if (!safety.safe()) {
         safety.print(false);
@@ -226,7 +234,8 @@ public final class MaintainCommand implements Callable<Integer> {
                   "RATCHET_SERVER", server.name(),
                   "RATCHET_HOST", server.host(),
                   "RATCHET_ADDRESS", server.address(),
-                  "RATCHET_SITE", server.site()));
+                  "RATCHET_SITE", server.site()),
+              progress.start(server.address()));
     } catch (IOException e) {
       throw new IOException(server.name() + ": " + e.getMessage(), e);
     }
@@ -261,7 +270,8 @@ public final class MaintainCommand implements Callable<Integer> {
 
   private static List<ServerReport> troubled(ClusterReport cluster, List<String> excused) {
     return cluster.servers().stream()
-        .filter(report -> !report.healthy() && !excused.contains(report.server().address()))
+        .filter(report ->
+            !report.healthyWithout(excused) && !excused.contains(report.server().address()))
         .toList();
   }
 

@@ -1,7 +1,6 @@
 package dev.ratchet.cli.operator;
 
 import dev.ratchet.admin.api.ClusterReport;
-import dev.ratchet.admin.api.HistoryPage;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Names;
 import dev.ratchet.admin.api.RevertRehearsal;
@@ -15,8 +14,8 @@ import dev.ratchet.platform.Wording;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
 /** Whether some servers may be reverted together. It is what {@code --safe-to-revert} prints. */
@@ -113,48 +112,20 @@ public record RevertSafety(boolean safe, List<Copies> servers) {
   private static List<List<String>> rehearse(
       AdminClient client, ClusterReport cluster, List<ServerReport> named) throws IOException {
     Names names = new Names(cluster.servers());
-    List<String> needed = neededKeepers(client, cluster, named);
+    HistoryKeepers keepers = HistoryKeepers.of(client, cluster);
+    Optional<String> history = keepers.obstacle(client, named, cluster.servers());
     var plan =
         new RevertRehearsal.Plan(named.stream().map(report -> report.server().address()).toList());
     return AllAtOnce.map(
         named,
-        report ->
-            needed.contains(report.server().address())
-                ? List.of("another server is still fetching the history of changes from it")
-                : report.answered() ? obstacles(client, names, report.server(), plan) : List.of());
-  }
-
-  /** The addresses of the history's keepers, if those that stay have yet to fetch some of it. */
-  private static List<String> neededKeepers(
-      AdminClient client, ClusterReport cluster, List<ServerReport> named) {
-    List<Member> staying = staying(cluster, named);
-    try {
-      List<String> keepers =
-          staying.isEmpty()
-              ? List.of()
-              : client
-                  .ask(staying.getFirst().adminUrl(), "history/keepers", HistoryPage.Keepers.class)
-                  .members()
-                  .stream()
-                  .map(Member::address)
-                  .toList();
-      List<Member> others =
-          staying.stream().filter(server -> keepers.contains(server.address())).toList();
-      if (others.isEmpty() || Collections.disjoint(keepers, Drainer.addresses(named))) {
-        return List.of();
-      }
-      for (Member other : others) {
-        if (!client
-            .get(other.adminUrl(), "history/progress", HistoryPage.Progress.class)
-            .fetching()) {
-          return List.of();
-        }
-      }
-      return keepers;
-    } catch (IOException e) {
-      // During an upgrade, an older server knows of no history.
-      return List.of();
-    }
+        report -> {
+          List<String> found = new ArrayList<>();
+          if (report.answered()) {
+            found.addAll(obstacles(client, names, report.server(), plan));
+            history.filter(_ -> keepers.include(report)).ifPresent(found::add);
+          }
+          return found;
+        });
   }
 
   private static List<Member> staying(ClusterReport cluster, List<ServerReport> named) {

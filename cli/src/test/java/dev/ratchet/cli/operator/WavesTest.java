@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,7 +26,7 @@ final class WavesTest {
     List<ServerReport> left = new ArrayList<>(cluster);
     for (int waves = 1; !left.isEmpty(); waves++) {
       assertThat(waves).isLessThanOrEqualTo(mostWaves);
-      List<ServerReport> wave = Waves.next(cluster, left);
+      List<ServerReport> wave = Waves.next(cluster, left, new HistoryKeepers(List.of("0", "1")));
       List<String> addresses = Drainer.addresses(wave);
       assertThat(2 * wave.size()).isLessThan(servers);
       assertThat(addresses.stream().filter(VOTERS::contains)).hasSizeLessThan(2);
@@ -38,6 +39,18 @@ final class WavesTest {
           .allMatch(count -> count <= ofASite);
       left.removeAll(wave);
     }
+  }
+
+  @Test
+  void aWaveLeavesAKeeperOfTheHistoryAndTheLastOneComesLast() {
+    List<ServerReport> cluster = IntStream.range(0, 23).mapToObj(i -> server(i, 23, 1)).toList();
+    List<ServerReport> left = List.of(cluster.get(10), cluster.get(15), cluster.get(20));
+    assertThat(
+            Drainer.addresses(Waves.next(cluster, left, new HistoryKeepers(List.of("10", "15")))))
+        .containsExactly("10", "20");
+    assertThat(
+            Drainer.addresses(Waves.next(cluster, left, new HistoryKeepers(List.of("10", "dead")))))
+        .containsExactly("15", "20");
   }
 
   private static ServerReport server(int i, int servers, int sites) {

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** The layers' files. Nothing here touches the folder once the store is closed. */
 public final class LayerFolder {
-  private static final String INCOMING = ".incoming" + LayerList.SUFFIX;
+  static final String INCOMING = ".incoming" + LayerList.SUFFIX;
   private static final Pattern NAME = Pattern.compile("[0-9a-f]{32}");
 
   private final BaseTables base;
@@ -137,7 +137,7 @@ public final class LayerFolder {
     base.call(() -> sync(base.directory()));
   }
 
-  private static boolean sync(Path folder) throws IOException {
+  static boolean sync(Path folder) throws IOException {
     try (FileChannel channel = FileChannel.open(folder)) {
       channel.force(true);
       return true;

@@ -1,9 +1,12 @@
 package dev.ratchet.ldap.tls;
 
+import static java.lang.System.Logger.Level.DEBUG;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import dev.ratchet.ldap.settings.LdapSettings.TlsFiles;
+import dev.ratchet.platform.PairFiles;
+import dev.ratchet.platform.PairFiles.Content;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -16,67 +19,105 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECKey;
 import java.security.interfaces.RSAKey;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The server's certificate, read again when its files change. Files that do not make a working
- * pair, as in the middle of a renewal, leave the last good pair in use.
+ * pair, as in the middle of a renewal, leave the last good pair in use, also after a restart.
  */
 public final class LdapCertificate {
   private static final System.Logger LOG = System.getLogger(LdapCertificate.class.getName());
 
   private final TlsFiles files;
-  private Pem good;
-  private Pem seen;
-  private String lastFault = "";
+  private final PairFiles pair;
+  private Content good;
+  private @Nullable Content refused;
+  private volatile String fault = "";
+  private volatile CertifiedKey shown;
   private volatile SslContext context;
-
-  private record Pem(byte[] chain, byte[] key) {
-    boolean sameAs(Pem other) {
-      return Arrays.equals(chain, other.chain) && Arrays.equals(key, other.key);
-    }
-  }
 
   public LdapCertificate(TlsFiles files) throws IOException {
     this.files = files;
-    good = seen = read(files);
-    context = tried(files, good);
+    pair = new PairFiles(files.certificateChain(), files.privateKey());
+    try {
+      good = pair.read();
+      context = tried(files, good);
+    } catch (IOException e) {
+      if (!pair.hasKept()) {
+        throw e;
+      }
+      good = pair.kept();
+      context = tried(files, good);
+      fault = String.valueOf(e.getMessage());
+      LOG.log(WARNING, "starting with the previous LDAP certificate: {0}", fault);
+    }
+    shown = CertifiedKey.of(good);
+    if (fault.isEmpty() && pair.hasKept()) {
+      endChange();
+    }
   }
 
   public SslContext context() {
     return context;
   }
 
-  /** The certificate that clients get now, which the file may be ahead of. */
-  public synchronized X509Certificate shown() {
-    try {
-      return PemFiles.chain(good.chain)[0];
-    } catch (CertificateException e) {
-      throw new IllegalStateException("a certificate in use cannot be read", e);
-    }
+  /** What clients get now, which the files may be ahead of. */
+  public CertifiedKey shown() {
+    return shown;
+  }
+
+  /** Why the files are not in use, or the empty string. */
+  public String fault() {
+    return fault;
   }
 
   public synchronized void reloadIfChanged() {
+    Content seen = null;
     try {
-      Pem before = seen;
-      seen = read(files);
-      if (!seen.sameAs(before)) {
-        context = tried(files, seen);
-        good = seen;
-        lastFault = "";
-        LOG.log(INFO, "reloaded the LDAP certificate {0}", files.certificateChain());
+      seen = pair.read();
+      if ((fault.isEmpty() && seen.sameAs(good)) || (refused != null && seen.sameAs(refused))) {
+        return;
       }
+      SslContext next = tried(files, seen);
+      endChange();
+      shown = CertifiedKey.of(seen);
+      context = next;
+      good = seen;
+      refused = null;
+      fault = "";
+      LOG.log(INFO, "reloaded the LDAP certificate {0}", files.certificateChain());
     } catch (IOException e) {
-      if (!lastFault.equals(e.toString())) {
-        LOG.log(WARNING, "keeping the previous LDAP certificate: {0}", e.getMessage());
+      refused = seen;
+      if (!fault.equals(e.getMessage())) {
+        keepGood();
+        fault = String.valueOf(e.getMessage());
+        LOG.log(WARNING, "keeping the previous LDAP certificate: {0}", fault);
       }
-      lastFault = e.toString();
+    }
+  }
+
+  private void keepGood() {
+    try {
+      pair.keep(good);
+    } catch (IOException e) {
+      LOG.log(
+          WARNING,
+          "cannot save the previous LDAP certificate for the next start: {0}",
+          e.toString());
+    }
+  }
+
+  private void endChange() {
+    try {
+      pair.endChange();
+    } catch (IOException e) {
+      // A host may supply the files on a file system that has no sync.
+      LOG.log(DEBUG, "cannot sync the LDAP certificate", e);
     }
   }
 
@@ -89,19 +130,10 @@ public final class LdapCertificate {
     }
   }
 
-  private static Pem read(TlsFiles files) throws IOException {
-    try {
-      return new Pem(
-          Files.readAllBytes(files.certificateChain()), Files.readAllBytes(files.privateKey()));
-    } catch (IOException e) {
-      throw new IOException("cannot read the LDAP certificate or its key: " + e, e);
-    }
-  }
-
   /** Only a handshake shows that the key belongs to the certificate. This one is in memory. */
-  private static SslContext tried(TlsFiles files, Pem pem) throws IOException {
+  private static SslContext tried(TlsFiles files, Content pem) throws IOException {
     SslContext context = build(files, pem);
-    PrivateKey key = PemFiles.privateKey(pem.key);
+    PrivateKey key = PemFiles.privateKey(pem.key());
     if (!(key instanceof RSAKey || key instanceof ECKey)) {
       throw new IOException(
           files.privateKey() + " is a key for " + key.getAlgorithm() + "; use RSA or ECDSA");
@@ -143,10 +175,10 @@ public final class LdapCertificate {
     }
   }
 
-  private static SslContext build(TlsFiles files, Pem pem) throws IOException {
+  private static SslContext build(TlsFiles files, Content pem) throws IOException {
     try {
-      X509Certificate[] chain = PemFiles.chain(pem.chain);
-      return SslContextBuilder.forServer(PemFiles.privateKey(pem.key), chain)
+      X509Certificate[] chain = PemFiles.chain(pem.chain());
+      return SslContextBuilder.forServer(PemFiles.privateKey(pem.key()), chain)
           // It lives only in memory, and PKCS#12's key derivation would add 0.1 s to each start.
           .keyStoreType("JKS")
           // A client's certificate means nothing until a bind, which checks it by the rules.

@@ -5,7 +5,12 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.bouncycastle.asn1.x509.GeneralName;
 
 /** The host names and IP addresses for which a client accepts a certificate. */
@@ -25,6 +30,36 @@ public record CertificateNames(List<String> all) {
     } catch (CertificateParsingException e) {
       throw new IllegalArgumentException("the certificate's names cannot be read", e);
     }
+  }
+
+  /**
+   * These names and the host's. Where they name another server both by its host and in some domain,
+   * a short host gets a name in that domain too.
+   */
+  public List<String> extendedTo(String host, List<String> servers) {
+    Set<String> labels =
+        servers.stream()
+            .filter(this::cover)
+            .flatMap(name -> label(name).stream())
+            .collect(Collectors.toSet());
+    Set<String> names = new LinkedHashSet<>(List.of(host));
+    names.addAll(all);
+    // Whoever owns any domain can give a server there any first label.
+    if (!host.contains(".") && label(host).orElse(null) instanceof String own) {
+      for (String name : all) {
+        label(name)
+            .filter(labels::contains)
+            .ifPresent(other -> names.add(own + name.substring(other.length())));
+      }
+    }
+    return List.copyOf(names);
+  }
+
+  /** The first one, which an IP address lacks. */
+  private static Optional<String> label(String name) {
+    return NetUtil.createByteArrayFromIpAddressString(name) != null
+        ? Optional.empty()
+        : Optional.of(name.replaceFirst("\\..*", "").toLowerCase(Locale.ROOT));
   }
 
   /** A wildcard stands for one whole label, the first (RFC 9525, section 6.3). */

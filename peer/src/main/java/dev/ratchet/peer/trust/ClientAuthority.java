@@ -55,6 +55,11 @@ public record ClientAuthority(X509Certificate certificate, PrivateKey key) {
     return Certificates.issue(this, hostNames);
   }
 
+  /** Whether it comes from this or another authority that Ratchet made. */
+  public static boolean anySigned(X509Certificate issued) {
+    return issued.getIssuerX500Principal().getName().startsWith("CN=Ratchet ");
+  }
+
   public boolean signed(X509Certificate issued) {
     return issued.getIssuerX500Principal().equals(certificate.getSubjectX500Principal());
   }

@@ -1,8 +1,7 @@
 package dev.ratchet.peer.trust;
 
-import dev.ratchet.platform.PrivateFiles;
+import dev.ratchet.platform.PairFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
@@ -17,8 +16,7 @@ public record ServerCertificate(X509Certificate certificate, PrivateKey key) {
 
   /** Writes both as PEM, replacing earlier files. Only its owner can read the key. */
   public void write(Path certificateFile, Path keyFile) throws IOException {
-    PrivateFiles.replace(keyFile, Pem.of(key));
-    Files.writeString(certificateFile, Pem.of(certificate));
+    new PairFiles(certificateFile, keyFile).replace(Pem.of(certificate), Pem.of(key));
   }
 
   /** Throws {@link IllegalArgumentException} unless the text is one that {@link #pem()} gives. */

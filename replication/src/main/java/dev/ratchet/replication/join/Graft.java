@@ -8,6 +8,7 @@ import dev.ratchet.replication.identity.Suspicion;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Journal;
+import dev.ratchet.replication.port.Remains;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.Identity;
 import dev.ratchet.replication.record.Mount;
@@ -82,7 +83,16 @@ final class Graft {
     }
     boolean continued = salvage.epoch() == theirs.epoch() && salvage.isContinuedFrom(theirs);
     if (continued) {
-      salvage.remains().replay(theirs.vector()::head, batch -> appendLacking(batch.block()));
+      Remains remains = salvage.remains();
+      remains.replay(theirs.vector()::head, batch -> appendLacking(batch.block()));
+      if (lacksMount && salvage.reachesTheEnd() && mountLayersOf(remains)) {
+        lacksMount = false;
+        remains.replay(theirs.vector()::head, batch -> appendLacking(batch.block()));
+        if (lacksMount) {
+          // A layer may leave out what later changes beat, so it is good only with all of those.
+          return false;
+        }
+      }
     }
     boolean whole = continued && !lacksMount;
     keptAll = whole && salvage.reachesTheEnd();
@@ -106,6 +116,19 @@ final class Graft {
     return self.identity().withTrust(fromReverted && !trust.mayBeWhole() ? Trust.REVERTED : trust);
   }
 
+  private boolean mountLayersOf(Remains remains) {
+    if (remains.layers().orElse(null) instanceof Remains.StoredLayers stored
+        && SalvagedMount.of(theirs.vector(), stored.beyond(theirs.vector()::head), remains)
+            instanceof Mount mount
+        && stored.giveTo(staged, mount.layers())) {
+      append(
+          new Batch(
+              theirs.lastUsn(), self.clock().millis(), mount, List.of(), List.of(), null, null));
+      return true;
+    }
+    return false;
+  }
+
   /** Mounted changes cannot be appended, and nothing can without those that came before it. */
   private void appendLacking(ChangeBlock block) {
     lacksMount |= block instanceof Mount mount && !mount.isCoveredBy(theirs.vector()::head);
@@ -124,8 +147,11 @@ final class Graft {
       List<Position> positions,
       List<Sighting> sightings,
       @Nullable RunId began) {
-    Batch batch =
-        new Batch(theirs.lastUsn(), self.clock().millis(), changes, positions, sightings, began);
+    append(
+        new Batch(theirs.lastUsn(), self.clock().millis(), changes, positions, sightings, began));
+  }
+
+  private void append(Batch batch) {
     theirs.replay(batch);
     staged.journal().append(batch);
   }

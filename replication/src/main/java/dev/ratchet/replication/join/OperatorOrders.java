@@ -10,6 +10,7 @@ import dev.ratchet.replication.offsite.OffSite;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.Control.Departure;
+import dev.ratchet.replication.record.Epochs;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.site.Site;
 import java.util.List;
@@ -70,6 +71,11 @@ public final class OperatorOrders {
     return roster.removedEntries();
   }
 
+  /** The last entry of each server that the cluster has known. */
+  public List<ServerEntry> pastAndPresent() {
+    return roster.lastEntries();
+  }
+
   /** Lets a server that was declared gone replicate again. */
   public void readmit(String address) {
     if (address.equals(self.address()) || !roster.isDeclaredGone(address)) {
@@ -102,6 +108,10 @@ public final class OperatorOrders {
       if (rival != 0 && log.ledger().format() >= Format.FOURTH) {
         naming.nameForOperator();
         log.originate(0, new Control.RuledOut(rival));
+      }
+      if (membership.restoreMet() != 0 && log.ledger().format() >= Format.FIFTH) {
+        naming.nameForOperator();
+        log.originate(0, new Control.RuledOut(Epochs.givenUp(membership.restoreMet())));
       }
       membership.forget();
       self.note(

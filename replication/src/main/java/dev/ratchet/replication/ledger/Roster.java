@@ -133,10 +133,15 @@ public final class Roster {
 
   /** Their last entries, as far as those are known. */
   public List<ServerEntry> removedEntries() {
+    return lastEntries().stream().filter(entry -> isDeclaredGone(entry.address())).toList();
+  }
+
+  /** Of every server, whether or not it has departed. */
+  public List<ServerEntry> lastEntries() {
     Map<String, ServerEntry> last = new TreeMap<>();
     identityChanges.forEach(entry -> last.put(entry.address(), entry));
     members.forEach((address, member) -> last.put(address, member.entry));
-    return last.values().stream().filter(entry -> isDeclaredGone(entry.address())).toList();
+    return List.copyOf(last.values());
   }
 
   /** Those that an operator has not declared gone. */

@@ -84,7 +84,11 @@ public final class Membership {
   }
 
   private @Nullable Hello remembered() {
-    return self.now() < laterEpochUntil ? laterEpoch : null;
+    return self.now() < laterEpochUntil
+            && laterEpoch != null
+            && !ledger.epochs().hasGivenUp(laterEpoch.epoch().number())
+        ? laterEpoch
+        : null;
   }
 
   private void compareEpochs(Hello hello) {
@@ -95,7 +99,9 @@ public final class Membership {
     if (theirs.number() == own) {
       contest(hello.rivalEpoch());
     } else if (theirs.supersedes(own)) {
-      remember(hello);
+      if (!ledger.epochs().hasGivenUp(theirs.number())) {
+        remember(hello);
+      }
       if (serves) {
         // If operators have ruled each out for the other, this one's ruling must not lift that.
         metRestore(hello, ledger.epochs().supersedes(theirs.number()) ? own : theirs.number());
@@ -125,6 +131,11 @@ public final class Membership {
   /** The epoch over which an operator has yet to choose this one, or 0. */
   public long rivalEpoch() {
     return stands(stored().rivalEpoch()) ? stored().rivalEpoch() : 0;
+  }
+
+  /** The restore that this server has met serving, or 0. */
+  public long restoreMet() {
+    return stands(stored().laterEpoch()) ? stored().laterEpoch() : 0;
   }
 
   /** Whether it names an epoch that has not been ruled out. */

@@ -3,6 +3,9 @@ package dev.ratchet.replication.port;
 import dev.ratchet.model.RunId;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.Identity;
+import dev.ratchet.replication.record.LayerOffer;
+import dev.ratchet.replication.record.LayerRef;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -35,4 +38,15 @@ public interface Remains {
    * which every change has an origin USN of at most {@code heads} of its origin.
    */
   void replay(ToLongFunction<RunId> heads, Consumer<Batch> consumer);
+
+  Optional<StoredLayers> layers();
+
+  /** The damaged store's layers, which alone hold the changes that it has mounted. */
+  interface StoredLayers {
+    /** The sound ones with a change beyond those heads. */
+    List<LayerOffer.Layer> beyond(ToLongFunction<RunId> heads);
+
+    /** Puts the files where that disk's store mounts them from. False if that fails. */
+    boolean giveTo(Disk copy, List<LayerRef> files);
+  }
 }

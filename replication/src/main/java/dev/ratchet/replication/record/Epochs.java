@@ -8,7 +8,8 @@ import java.util.stream.Stream;
  * supersedes the other.
  *
  * @param number names the epoch, and is 0 before the first restore
- * @param superseded the epochs that its backup came from, and rivals that an operator ruled out
+ * @param superseded the epochs that its backup came from, and rivals that an operator ruled out. A
+ *     restore of this epoch that an operator has given up is listed with a minus sign.
  */
 public record Epochs(long number, List<Long> superseded) {
   public static final Epochs NONE = new Epochs(0, List.of());
@@ -21,6 +22,16 @@ public record Epochs(long number, List<Long> superseded) {
     return supersedes(other)
         ? this
         : new Epochs(number, Stream.concat(superseded.stream(), Stream.of(other)).toList());
+  }
+
+  /** What to rule out, so as to give up that restore. */
+  public static long givenUp(long restore) {
+    return -restore;
+  }
+
+  /** Such a restore still wins if it serves, since the operator may have been wrong. */
+  public boolean hasGivenUp(long restore) {
+    return restore != 0 && superseded.contains(givenUp(restore));
   }
 
   public boolean supersedes(long other) {

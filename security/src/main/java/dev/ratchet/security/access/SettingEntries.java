@@ -4,12 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.write.FirstUse;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -18,6 +24,8 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Caller;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /**
  * The entries under cn=config that hold the settings which all servers share, one each. Only a
@@ -56,6 +64,20 @@ public final class SettingEntries {
                 Mod.replace(NAME, PREFIX + key),
                 replace),
             directory);
+  }
+
+  /** A change that unsets it, for a disk that no server is using. Empty if it is not set. */
+  public static Optional<Change> unsetting(
+      String key, Directory directory, RunId origin, long usn, long timeMillis) {
+    if (value(key, directory).isEmpty()) {
+      return Optional.empty();
+    }
+    Entry entry = Objects.requireNonNull(directory.get(dn(key)));
+    long version = Objects.requireNonNull(entry.state().attribute(VALUE.name())).version() + 1;
+    Op unset = new Op.Modify(entry.id(), List.of(new Edit.Replace(VALUE.name(), List.of())));
+    return Optional.of(
+        new Change(
+            new Stamp(version, timeMillis, origin, usn), 0, false, Payload.encode(List.of(unset))));
   }
 
   public static void checkWriter(Caller caller, ParsedWrite update) throws Refusal {

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -40,6 +41,11 @@ public final class ClusterSettings {
     } catch (IOException | IllegalArgumentException noHint) {
       // The defaults hold until the directory has been read.
     }
+  }
+
+  /** For a data directory whose settings were changed while no server used it. */
+  public static void forgetCopy(Path data) throws IOException {
+    Files.deleteIfExists(data.resolve(COPY));
   }
 
   /** Puts every setting to use. */

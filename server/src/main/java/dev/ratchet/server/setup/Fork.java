@@ -2,10 +2,18 @@ package dev.ratchet.server.setup;
 
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DiskLimits;
+import dev.ratchet.disk.DurableFiles;
 import dev.ratchet.disk.FileDisk;
 import dev.ratchet.disk.JournalListener;
+import dev.ratchet.model.RunId;
 import dev.ratchet.peer.trust.Keyring;
+import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.record.Batch;
+import dev.ratchet.security.access.SettingEntries;
+import dev.ratchet.server.config.ClusterSettings;
 import dev.ratchet.server.config.ConfigException;
+import dev.ratchet.server.config.Setting;
+import dev.ratchet.transfer.backup.StoredEntries;
 import dev.ratchet.transfer.storage.Verification;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,6 +53,8 @@ public record Fork(Path data, Path credentials, List<String> hostNames) {
         Files.createDirectories(credentials);
         Credentials.certify(credentials, Credentials.authorityIn(authority), hostNames);
         DataDirectory.reassign(disk, clusterId.toString());
+        // Only now, so that the change can never reach the old cluster.
+        unsetCollector(disk);
       }
     }
     // Only now, because a new epoch in the old cluster would close that cluster's servers.
@@ -52,5 +62,27 @@ public record Fork(Path data, Path credentials, List<String> hostNames) {
     // Last, so that a fork which is cut short opens for nobody, and can be run again.
     Credentials.replace(credentials, Keyring.found(clusterId));
     return authority;
+  }
+
+  private void unsetCollector(FileDisk disk) throws IOException {
+    ClusterSettings.forgetCopy(data);
+    Path scratch = Files.createDirectories(data.resolve("fork-scratch"));
+    DurableFiles.deleteChildren(scratch);
+    try (StoredEntries entries = StoredEntries.open(data, scratch)) {
+      UUID drawn = UUID.randomUUID();
+      RunId run = new RunId(drawn.getMostSignificantBits(), drawn.getLeastSignificantBits());
+      long lastUsn = Ledger.open(disk).lastUsn();
+      long now = System.currentTimeMillis();
+      SettingEntries.unsetting(
+              Setting.AUDIT_SYSLOG.key(), entries.directory(), run, lastUsn + 1, now)
+          .ifPresent(change -> {
+            disk.journal()
+                .append(new Batch(lastUsn, now, List.of(change), List.of(), List.of(), run));
+            disk.journal().awaitSync();
+          });
+    } finally {
+      DurableFiles.deleteChildren(scratch);
+      Files.delete(scratch);
+    }
   }
 }

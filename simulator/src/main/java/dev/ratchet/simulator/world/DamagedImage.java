@@ -1,13 +1,22 @@
 package dev.ratchet.simulator.world;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.model.Change;
+import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.RunId;
 import dev.ratchet.replication.join.Salvage;
+import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Remains;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.Identity;
+import dev.ratchet.replication.record.LayerOffer;
+import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.replication.record.Mount;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
@@ -74,6 +83,33 @@ final class DamagedImage implements Remains {
   @Override
   public long soundAfterUsn() {
     return image.usnAfter(firstSoundBatch);
+  }
+
+  @Override
+  public Optional<StoredLayers> layers() {
+    List<Fact> facts =
+        List.copyOf(image.facts.subList((int) image.layersAfterUsn, (int) image.storedUsn));
+    List<Change> changes = facts.stream().map(Fact::change).toList();
+    String content = facts.stream().map(Fact::index).toList().toString();
+    LayerRef file =
+        new LayerRef(
+            UUID.nameUUIDFromBytes(content.getBytes(UTF_8)).toString().replace("-", ""),
+            0,
+            changes.stream().mapToLong(Change::weight).sum());
+    return Optional.of(
+        new StoredLayers() {
+          @Override
+          public List<LayerOffer.Layer> beyond(ToLongFunction<RunId> heads) {
+            LayerHead head = LayerHead.of(changes);
+            return head.isCoveredBy(heads) ? List.of() : List.of(new LayerOffer.Layer(file, head));
+          }
+
+          @Override
+          public boolean giveTo(Disk copy, List<LayerRef> files) {
+            ((SimDisk) copy).receive(file, facts);
+            return true;
+          }
+        });
   }
 
   @Override

@@ -53,6 +53,11 @@ final class SimDisk implements Disk, Journal {
     this.world = process.machine.world;
   }
 
+  void receive(LayerRef file, List<Fact> facts) {
+    world.layers.put(file, facts);
+    image.fetched.add(file);
+  }
+
   @Override
   public Journal journal() {
     return this;

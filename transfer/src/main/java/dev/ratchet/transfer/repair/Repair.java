@@ -61,7 +61,8 @@ public final class Repair {
     data.sweep();
     Path entries = DataDirectory.entriesOf(folder);
     StoreState store = examine(entries);
-    DamagedState state = new DamagedState(folder, damage, store.servedUsn);
+    DamagedState state =
+        new DamagedState(folder, damage, store.servedUsn, new SalvagedLayers(entries));
     forgivenAt = store.sound ? forgivenAt : -PROBATION_MILLIS;
     boolean recurs = state.looksSound() && uptimeMillis.getAsLong() - forgivenAt < PROBATION_MILLIS;
     if (store.sound && !recurs && data.isOurs(folder) && mend(data, state, store, entries)) {
