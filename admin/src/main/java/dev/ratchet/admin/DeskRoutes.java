@@ -10,11 +10,25 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.history.Query;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The paths of the help desk's page, for anyone with a session. */
 record DeskRoutes(ServedDirectory served) {
   Object answer(AdminRequest request) throws IOException {
     served.sessions().requireSession(request);
+    AtomicBoolean acted = new AtomicBoolean();
+    try {
+      return answer(request, acted);
+    } catch (HttpRefusal refusal) {
+      throw acted.get()
+          ? new HttpRefusal(
+              409,
+              "The outcome is unknown, as this server has just stopped serving. Look at the account's history on another.")
+          : refusal;
+    }
+  }
+
+  private Object answer(AdminRequest request, AtomicBoolean acted) throws IOException {
     return served.read(directory -> {
       OperatorWrites writes = served.edit(request);
       DeskView view =
@@ -36,8 +50,11 @@ record DeskRoutes(ServedDirectory served) {
               page.gaps(),
               page.next());
         }
-        case "POST /api/desk/action" ->
-            new DeskActions(view, writes).take(request.body(Desk.Action.class));
+        case "POST /api/desk/action" -> {
+          Desk.Done done = new DeskActions(view, writes).take(request.body(Desk.Action.class));
+          acted.set(true);
+          yield done;
+        }
         default -> throw new HttpRefusal(404, "there is no " + request.route());
       };
     });

@@ -95,6 +95,7 @@ class HelpDeskTest {
     browser.type("[type=search]", "nurs");
     press("Add");
     seesOutcome("Added to nurses.");
+    sees("You set the password");
     press("Remove");
     seesOutcome("Removed from nurses.");
     sees("membership by " + DESK, "− memberOf: cn=nurses", "userPassword (secret)");

@@ -2,6 +2,7 @@ package dev.ratchet.admin.api;
 
 import dev.ratchet.security.signin.WrongPasswords;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bodies of the help desk's page. An entry goes by its key, as text, so a rename changes
@@ -22,6 +23,7 @@ public final class Desk {
    *
    * @param obstacles a sentence for each reason why it cannot sign in
    * @param staysBarred whether one of those lasts until somebody changes the account
+   * @param state differs after each write of its password, and each disable or enable
    */
   public record Person(
       Found entry,
@@ -29,15 +31,21 @@ public final class Desk {
       List<String> obstacles,
       boolean staysBarred,
       List<WrongPasswords.Source> wrongPasswords,
-      List<Found> groups) {}
+      List<Found> groups,
+      String state) {}
 
   /**
    * Something to do to an account.
    *
    * @param kind unlock, reset, disable, enable, undelete, join or leave
    * @param group for the last two, and otherwise empty
+   * @param state as the page showed it, which a reset and an enable need to be so still
    */
-  public record Action(String id, String kind, String group) {}
+  public record Action(String id, String kind, String group, @Nullable String state) {
+    public Action(String id, String kind, String group) {
+      this(id, kind, group, null);
+    }
+  }
 
   /** What became of an action. A reset gives the new password. */
   public record Done(String message, String password) {}

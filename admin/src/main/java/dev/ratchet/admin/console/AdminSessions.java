@@ -103,9 +103,12 @@ public final class AdminSessions {
 
   private Voucher borrow(SignIn given, String clientAddress) {
     Guarantors.Guarantee guarantee = guarantors.signIn(given, clientAddress);
-    return guarantee.voucher().grants()
-        ? new Voucher(open.add(new Proof.Borrowed(guarantee)), guarantee.voucher().dn())
-        : Voucher.REFUSED;
+    if (!guarantee.voucher().grants()) {
+      throw new HttpRefusal(
+          403,
+          "This server is not serving yet, and that is not an administrator's name and password. The help desk can sign in on another server.");
+    }
+    return new Voucher(open.add(new Proof.Borrowed(guarantee)), guarantee.voucher().dn());
   }
 
   /** Tells a server at the gate whether a session that it has borrowed still holds. */

@@ -42,15 +42,18 @@ public final class NameSearch {
   private static final int MAX_SPELLINGS = 8;
   private static final Pattern MARKS = Pattern.compile("\\p{M}");
 
-  /** Letters whose stroke Unicode does not take for an accent, and the same without it. */
-  private static final String STROKED = "øłđı";
+  /** Letters whose stroke Unicode does not take for an accent, and curled apostrophes. */
+  private static final String ADORNED = "øłđı’‘ʼ";
 
-  private static final String UNSTROKED = "oldi";
+  private static final String PLAIN = "oldi'''";
 
-  /** The small Latin letters with accents, by the letter without. */
+  /** The small Latin, Greek and Cyrillic letters and the apostrophes, by their plain forms. */
   private static final Map<String, List<String>> ACCENTED =
-      IntStream.concat(IntStream.range(0xE0, 0x250), IntStream.range(0x1EA0, 0x1F00))
-          .filter(Character::isLowerCase)
+      IntStream.concat(
+              IntStream.concat(IntStream.range(0xE0, 0x500), IntStream.range(0x1EA0, 0x1F00))
+                  .filter(letter -> Character.getType(letter) == Character.LOWERCASE_LETTER),
+              ADORNED.chars())
+          .distinct()
           .mapToObj(Character::toString)
           .collect(Collectors.groupingBy(NameSearch::fold));
 
@@ -143,8 +146,8 @@ public final class NameSearch {
                     .toLowerCase(Locale.ROOT))
             .replaceAll("")
             .replace('ς', 'σ');
-    for (int i = 0; i < STROKED.length(); i++) {
-      plain = plain.replace(STROKED.charAt(i), UNSTROKED.charAt(i));
+    for (int i = 0; i < ADORNED.length(); i++) {
+      plain = plain.replace(ADORNED.charAt(i), PLAIN.charAt(i));
     }
     return Normalizer.normalize(plain, Normalizer.Form.NFC);
   }

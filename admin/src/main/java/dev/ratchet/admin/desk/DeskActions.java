@@ -15,6 +15,7 @@ import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.LockEdits;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,26 +36,49 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
     return switch (action.kind()) {
       case "unlock" -> modify(account, "Unlocked.", LockEdits.lift());
       case "disable" -> modify(account, "Disabled.", Mod.replace(Types.NS_ACCOUNT_LOCK, "TRUE"));
-      case "enable" -> enable(account);
-      case "reset" -> reset(account);
-      case "undelete" ->
-          save(
-              new ParsedWrite.Undelete(account.dn(), account.id()),
-              WriteOptions.NONE,
-              "Undeleted.");
+      case "enable" -> enable(asShown(account, action));
+      case "reset" -> reset(asShown(account, action));
+      case "undelete" -> undelete(account);
       case "join", "leave" ->
           regroup(account, view.group(action.group()), action.kind().equals("join"));
       default -> throw HttpRefusal.badRequest("there is no action " + action.kind());
     };
   }
 
-  /** Lifts both kinds of disable, and fails if anything else still keeps the account out. */
+  private static Entry asShown(Entry account, Desk.Action action) {
+    if (action.state() instanceof String shown && !shown.equals(DeskView.state(account))) {
+      throw new HttpRefusal(
+          409, "Not done: the account has changed since this page showed it. See its history.");
+    }
+    return account;
+  }
+
+  private Desk.Done undelete(Entry account) {
+    if (account.values(Types.UID.attr()).stream()
+        .anyMatch(uid -> view.directory().holding(Types.UID, uid, 1).length > 0)) {
+      throw new HttpRefusal(
+          409, "Not done: another account has its uid now. Rename that one first.");
+    }
+    return save(
+        new ParsedWrite.Undelete(account.dn(), account.id()), WriteOptions.NONE, "Undeleted.");
+  }
+
+  /**
+   * Lifts each kind of disable that the account has here, and so none that another site has made
+   * unseen. Fails if anything else still keeps the account out.
+   */
   private Desk.Done enable(Entry account) {
-    Mod flag = new Mod(Mod.Kind.REPLACE, Types.NS_ACCOUNT_LOCK.attr(), List.of());
+    List<Mod> lifts = new ArrayList<>();
+    if (account.values(Types.NS_ACCOUNT_LOCK.attr()).stream().anyMatch(Bars::isTrue)) {
+      lifts.add(new Mod(Mod.Kind.REPLACE, Types.NS_ACCOUNT_LOCK.attr(), List.of()));
+    }
+    if (Bars.isPermanent(Account.lock(account))) {
+      lifts.add(LockEdits.lift());
+    }
     Desk.Done done =
-        Bars.isPermanent(Account.lock(account))
-            ? modify(account, "Enabled.", flag, LockEdits.lift())
-            : modify(account, "Enabled.", flag);
+        lifts.isEmpty()
+            ? new Desk.Done("It was not disabled.", "")
+            : modify(account, "Enabled.", lifts.toArray(Mod[]::new));
     if (view.directory().get(account.id()) instanceof Entry now
         && view.security().isClosed(DeskView.usualWay(now), now)) {
       List<String> rest =
@@ -68,12 +92,13 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
   /** The help desk knows the new password, so its owner has to change it. */
   private Desk.Done reset(Entry account) {
     String password = new String(writes.security().choosePassword(account.toString()), UTF_8);
+    List<Mod> mods =
+        List.of(Mod.replace(Types.USER_PASSWORD, password), Mod.replace(Types.PWD_RESET, "TRUE"));
     Desk.Done done =
-        modify(
-            account,
-            "It must be changed at the next sign-in. The new password is",
-            Mod.replace(Types.USER_PASSWORD, password),
-            Mod.replace(Types.PWD_RESET, "TRUE"));
+        save(
+            new ParsedWrite.Modify(account.dn(), mods),
+            unlessRenamed(account).unlessChanged(List.of(account)),
+            "It must be changed at the next sign-in. The new password is");
     return new Desk.Done(done.message(), password);
   }
 

@@ -8,6 +8,7 @@ import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Attribute;
+import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.Tombstone;
@@ -116,14 +117,29 @@ public record DeskView(Directory directory, Security security, ReadAccess access
             .toList();
     return isDeleted(entry)
         ? new Desk.Person(
-            found(entry), details, List.of("The account is deleted."), true, List.of(), List.of())
+            found(entry),
+            details,
+            List.of("The account is deleted."),
+            true,
+            List.of(),
+            List.of(),
+            "")
         : new Desk.Person(
             found(entry),
             details,
             security.obstacles(entry, type -> access.attribute(entry, type)),
             security.staysClosed(usualWay(entry), entry),
             security.wrongPasswords(entry),
-            groupsOf(entry));
+            groupsOf(entry),
+            state(entry));
+  }
+
+  static String state(Entry account) {
+    return Integer.toHexString(
+        Objects.hash(
+            Account.passwordVersion(account),
+            account.version(Types.NS_ACCOUNT_LOCK.name()),
+            Bars.disabled(account)));
   }
 
   /** An account that has no password may be waiting for its first, or need none. */

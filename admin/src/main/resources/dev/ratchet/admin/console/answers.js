@@ -29,7 +29,7 @@
 /** @typedef {{dn: string, attributes: AttributeView[], stamps: StampView[], children: Children}} EntryView */
 /** @typedef {{id: string, dn: string, name: string, deleted: boolean}} Found */
 /** @typedef {{entries: Found[], more: boolean}} Results */
-/** @typedef {{entry: Found, details: {name: string, value: string}[], obstacles: string[], wrongPasswords: {address: string, lastMillis: number}[], groups: Found[]}} Person */
+/** @typedef {{entry: Found, details: {name: string, value: string}[], obstacles: string[], wrongPasswords: {address: string, lastMillis: number}[], groups: Found[], state: string}} Person */
 /** @typedef {{name: string, oldValues: string[], newValues: string[], note: string}} ChangedValues */
 /** @typedef {{time: string, author: string, proxy: string, command: string, server: string, operation: string, oldDn: string, newDn: string, attributes: ChangedValues[]}} ShownChange */
 /**

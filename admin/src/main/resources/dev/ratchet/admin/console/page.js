@@ -137,7 +137,12 @@ export async function api(path, { query, body, patienceMillis = body ? 300_000 :
       return { status: response.status, answer: await response.json() };
     })
     .catch(() => {
-      throw new Error("This server does not answer.");
+      const unsure = body && !path.startsWith("sign-");
+      throw new Error(
+        unsure
+          ? "The outcome is unknown, as this server does not answer. Look at the entry on another."
+          : "This server does not answer.",
+      );
     });
   if (status === 403 && token && token === sessionStorage.getItem("token")) {
     sessionStorage.removeItem("token");

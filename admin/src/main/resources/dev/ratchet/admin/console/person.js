@@ -115,9 +115,12 @@ function groupsCard(groups, offer) {
 export async function personView(container, id) {
   const cards = el("div", {});
   const outcome = el("p", { id: "outcome", role: "status" });
-  container.replaceChildren(cards, outcome);
+  const lastPassword = el("p", {});
+  let state = "";
+  container.replaceChildren(lastPassword, cards, outcome);
   const draw = async () => {
     const person = await api("desk/person", { query: { id } });
+    state = person.state;
     cards.replaceChildren(
       el(
         "div",
@@ -134,7 +137,8 @@ export async function personView(container, id) {
     outcome.className = "";
     outcome.textContent = "Working…";
     try {
-      const { message, password } = await api("desk/action", { body: { id, ...action } });
+      const { message, password } = await api("desk/action", { body: { id, state, ...action } });
+      if (password) lastPassword.replaceChildren("You set the password ", el("code", {}, password));
       outcome.replaceChildren(message, " ", el("code", {}, password));
     } catch (error) {
       outcome.className = "refused";

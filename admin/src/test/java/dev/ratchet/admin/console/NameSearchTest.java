@@ -24,6 +24,14 @@ class NameSearchTest {
     }
   }
 
+  @Test
+  void andAGreekOneOrOneWithEitherApostrophe(@TempDir Path folder) throws Exception {
+    try (WritableStore store = new WritableStore(folder)) {
+      store.save("dn: uid=x,o=h|objectClass: inetOrgPerson|cn: x|sn: O’Neill|givenName: Γιώργος");
+      assertThat(Stream.of("o'neill", "ΓΙΩΡΓΟΣ")).allMatch(word -> finds(store, word));
+    }
+  }
+
   private static boolean finds(WritableStore store, String word) {
     Filter filter =
         Filter.compile(

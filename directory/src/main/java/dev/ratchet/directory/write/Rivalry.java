@@ -10,11 +10,15 @@ import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.Dn;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -109,6 +113,26 @@ final class Rivalry {
           .forEach(rival -> keys.add(attribute(ops.getFirst().id(), mod.attr().name(), rival)));
     }
     return keys;
+  }
+
+  /** The stamps of the names by which a write has found its entry, its parent and its values. */
+  Set<Stamp> namesFound(ParsedWrite update, List<Edit> edits) {
+    Set<ReadKey> places = new HashSet<>();
+    List<Dn> named =
+        switch (update) {
+          case ParsedWrite.Add add -> List.of(add.dn().parent());
+          case ParsedWrite.Rename rename -> List.of(rename.dn(), rename.newDn().parent());
+          default -> List.of(update.dn());
+        };
+    named.stream()
+        .flatMap(dn -> Stream.ofNullable(directory.get(dn)))
+        .forEach(entry -> path(entry.id(), places));
+    NameResolver resolver = new NameResolver(new EntryFinder(directory.published()));
+    edits.forEach(edit -> namedBy(edit, resolver).forEach(id -> path(id, places)));
+    return places.stream()
+        .flatMap(place -> Stream.ofNullable(directory.get(place.id())))
+        .map(Entry::nameStamp)
+        .collect(Collectors.toSet());
   }
 
   /** The entry and those above it, since a name that has changed hands may mean another entry. */

@@ -181,7 +181,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
       if (inputIsNew) {
         inputIsNew = false;
         socketNanos = loop.waitInSocket((EpollSocketChannel) channel);
-        dates.arrivedBy(turnStart - socketNanos);
+        dates.arrivedBy(turnStart - socketNanos, inbox.size());
       }
       for (Runnable next = completions.poll(); next != null; next = completions.poll()) {
         next.run();

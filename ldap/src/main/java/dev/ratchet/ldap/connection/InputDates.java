@@ -20,8 +20,9 @@ final class InputDates {
     readBytes += bytes;
   }
 
-  /** All that has been read was there at that time. */
-  void arrivedBy(long nanos) {
+  /** All that has been read was there at that time. So much of it has yet to be taken. */
+  void arrivedBy(long nanos, int untakenBytes) {
+    forgetAllBut(untakenBytes);
     mark(readBytes, nanos);
   }
 
@@ -49,10 +50,14 @@ final class InputDates {
 
   /** The date of the request that begins so far before the end of what has been read. */
   long ofRequestAt(int bytesBack) {
-    while (marks.size() > 1 && marks.element().end <= readBytes - bytesBack) {
+    forgetAllBut(bytesBack);
+    return marks.element().nanos;
+  }
+
+  private void forgetAllBut(int lastBytes) {
+    while (marks.size() > 1 && marks.element().end <= readBytes - lastBytes) {
       marks.remove();
     }
-    return marks.element().nanos;
   }
 
   /** Whether input has a date that has not been read yet. */

@@ -108,7 +108,9 @@ public final class OwnerRoute {
     } else if (run.security.claimsUniqueValue(write)) {
       return Need.IF_IN_REACH;
     }
-    return Counters.swapAnyValue(options.askedOf(write)) ? Need.IF_ABLE : Need.NONE;
+    List<Mod> asked = options.askedOf(write);
+    boolean restsOnEntries = !asked.isEmpty() && !options.unchanged().isEmpty();
+    return restsOnEntries || Counters.swapAnyValue(asked) ? Need.IF_ABLE : Need.NONE;
   }
 
   static boolean hasCondition(ParsedWrite write, WriteOptions options) {

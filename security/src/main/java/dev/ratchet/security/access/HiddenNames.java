@@ -43,7 +43,9 @@ record HiddenNames(ReadAccess access, Directory directory) {
     }
     Entry named = directory.get(dn);
     Entry nearest = named != null ? named : directory.get(directory.matched(dn));
-    return nearest == null || !access.entry(nearest);
+    return nearest == null
+        || !access.entry(nearest)
+        || (named == null && access.rights().readRules().hideByDeletedScope(dn, access.rights()));
   }
 
   List<byte[]> shown(List<byte[]> values) {

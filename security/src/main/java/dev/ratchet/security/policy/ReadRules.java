@@ -83,6 +83,19 @@ public final class ReadRules {
         : !rights.caller().isAnonymous() || ruling(anonymous, entry, rights).shown;
   }
 
+  /**
+   * Whether the name lies in a scope whose entry is deleted, and which no rule opens to the caller.
+   */
+  public boolean hideByDeletedScope(Dn name, Rights rights) {
+    Map<Dn, Boolean> admitted = new HashMap<>();
+    for (ReadRule rule : onEntries) {
+      rule.scopes().tops().stream()
+          .filter(top -> top.deleted() && name.isWithin(top.name()))
+          .forEach(top -> admitted.merge(top.name(), rule.admits(rights), Boolean::logicalOr));
+    }
+    return admitted.containsValue(false);
+  }
+
   /** Whether any entry under the base may be hidden from the caller. */
   public boolean mayHideAny(Rights rights) {
     return rights.caller().isAnonymous()

@@ -1,0 +1,107 @@
+package dev.ratchet.admin;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.delete;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.directory.write.fixture.WritableStore.unit;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.admin.api.Desk;
+import dev.ratchet.admin.desk.DeskActions;
+import dev.ratchet.admin.desk.DeskView;
+import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.write.fixture.TwoStores;
+import dev.ratchet.history.ShownChange;
+import dev.ratchet.reconcile.write.OperatorWrites;
+import dev.ratchet.security.Security;
+import dev.ratchet.security.hashing.SiteHelp;
+import dev.ratchet.security.policy.Caller;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DeskActionsTest extends TwoStores {
+  @AutoClose private Security security;
+  private String ann;
+
+  @BeforeEach
+  void open() {
+    security = new Security(east.directory, east.writer, east.core, SiteHelp.NONE, null);
+    ann = Long.toString(east.entry(ANN).id());
+  }
+
+  @Test
+  void ofTwoResetsFromOnePageOnlyTheFirstShowsAPassword() {
+    Desk.Action reset = action("reset");
+    String password = take(reset).password();
+
+    assertThatThrownBy(() -> take(reset)).hasMessageContaining("has changed");
+    assertThat(security.bind(ANN, password.getBytes(UTF_8), "").join().code())
+        .isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void enablingAnAccountThatIsNotDisabledWritesNothing() {
+    long before = east.directory.appliedUsn();
+
+    assertThat(take(action("enable")).message()).isEqualTo("It was not disabled.");
+    assertThat(east.directory.appliedUsn()).isEqualTo(before);
+  }
+
+  @Test
+  void anEnableLiftsNoDisableThatThePageDidNotShow() {
+    Desk.Action enable = action("enable");
+    take(action("disable"));
+
+    assertThatThrownBy(() -> take(enable)).hasMessageContaining("has changed");
+    assertThat(take(action("enable")).message()).isEqualTo("Enabled.");
+  }
+
+  @Test
+  void nobodyIsUndeletedWhoseUidIsTaken() {
+    east.save(delete(ANN), modify(BOB, "add: uid|uid: ann"));
+
+    assertThatThrownBy(() -> take(action("undelete"))).hasMessageContaining("uid");
+  }
+
+  @Test
+  void theHistoryHidesTheNamesOfADeletedScope() {
+    String unit = "ou=confidential,o=h";
+    east.save(unit(unit), person("uid=vip," + unit));
+    east.save("dn: cn=hide,cn=config|objectClass: ratchetReadRule|ratchetScope: " + unit);
+    east.save(delete("uid=vip," + unit), delete(unit));
+    Caller bob = security.bind(BOB, "pw".getBytes(UTF_8), "").join().caller();
+    var managers =
+        new ShownChange.Values("manager", List.of(), List.of("uid=vip," + unit, BOB), "");
+    var change = new ShownChange("", ANN, "", "", "", "", "", "", "", List.of(managers));
+
+    assertThat(view(bob).seen(change, east.entry(ANN)).attributes().getFirst().newValues())
+        .containsExactly(BOB);
+  }
+
+  @Test
+  void eitherApostropheFindsAName() {
+    east.save(modify(ANN, "replace: sn|sn: O’Neill"));
+
+    assertThat(view(security.operator()).findAccounts("o'neill").entries()).hasSize(1);
+  }
+
+  private Desk.Action action(String kind) {
+    return new Desk.Action(ann, kind, "", view(security.operator()).person(ann).state());
+  }
+
+  private Desk.Done take(Desk.Action action) {
+    var writes = new OperatorWrites(security, security.operator(), Requester.STEADFAST);
+    return new DeskActions(view(security.operator()), writes).take(action);
+  }
+
+  private DeskView view(Caller caller) {
+    return new DeskView(east.directory, security, security.readAccess(caller));
+  }
+}
