@@ -5,6 +5,8 @@ import static dev.ratchet.directory.write.fixture.WritableStore.hash;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.Filter;
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.request.PolicyError;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
@@ -29,6 +31,20 @@ class PasswordHistoryTest {
   void start() throws Exception {
     server = new Fixture(folder);
     bob = server.signIn(BOB);
+  }
+
+  @Test
+  void aWriteThatFailsAnywayTellsNothingOfIt() {
+    server.save(POLICY + "pwdInHistory: 3");
+    WriteOptions doomed = WriteOptions.NONE.asserting(Filter.createEqualityFilter("sn", "nobody"));
+
+    assertThat(List.of("a wrong guess", "pw"))
+        .map(guess ->
+            server
+                .start(bob, modify(BOB, "replace: userPassword|userPassword: " + guess), doomed)
+                .join()
+                .code())
+        .containsOnly(ResultCode.ASSERTION_FAILED);
   }
 
   @Test

@@ -9,12 +9,24 @@ import org.jspecify.annotations.Nullable;
 public final class Refusal extends LDAPException {
   private static final long serialVersionUID = 1L;
 
+  private @Nullable PolicyError policyError;
+
   private Refusal(ResultCode code, String message, @Nullable String matchedDn) {
     super(code, message, matchedDn, null);
   }
 
   public static Refusal of(ResultCode code, String message) {
     return new Refusal(code, message, null);
+  }
+
+  public static Refusal byPolicy(PolicyError error, String message) {
+    Refusal refusal = of(ResultCode.CONSTRAINT_VIOLATION, message);
+    refusal.policyError = error;
+    return refusal;
+  }
+
+  @Nullable PolicyError policyError() {
+    return policyError;
   }
 
   public static Refusal denied(String message) {

@@ -50,6 +50,9 @@ public interface WriteGuard {
     return EntryId.NONE;
   }
 
+  /** The last check, for a refusal that must be seen only if the write would otherwise be made. */
+  default void confirm() throws Refusal {}
+
   /** Whether {@link #amend} looks at the entry's members, which must then be shown. */
   default boolean readsMembers() {
     return false;

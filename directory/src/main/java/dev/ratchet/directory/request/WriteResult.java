@@ -31,8 +31,9 @@ public record WriteResult(
 
   public static WriteResult refused(LDAPException cause, long usn) {
     String message = Objects.requireNonNullElse(cause.getMessage(), "");
+    PolicyError error = cause instanceof Refusal refusal ? refusal.policyError() : null;
     return new WriteResult(
-        cause.getResultCode(), cause.getMatchedDN(), message, usn, null, null, null);
+        cause.getResultCode(), cause.getMatchedDN(), message, usn, null, null, error);
   }
 
   /** Whether the write may yet take effect, though it was not confirmed. */

@@ -22,6 +22,7 @@ import dev.ratchet.model.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,7 @@ final class Attempt implements Write {
   private @Nullable Plan plan;
   private List<Provenance.Overwritten> overwritten = List.of();
   private @Nullable LDAPException refusal;
+  private Set<Stamp> namesFound = Set.of();
   private boolean stale;
   private @Nullable CompletableFuture<?> catchUp;
   private boolean slowToPlan;
@@ -95,6 +97,9 @@ final class Attempt implements Write {
       plan(operation, null);
       if (plan != null) {
         writer.numbers().prefetch(plan.numbers());
+        if (job.waitedMillis() >= Pauses.GIVING_UP_MILLIS) {
+          namesFound = new Rivalry(writer.directory()).namesFound(job.update(), plan.edits());
+        }
       }
     } catch (LDAPException e) {
       refusal = e;
@@ -278,6 +283,7 @@ final class Attempt implements Write {
     byte[] payload =
         encode(ops, draft.format(), saysDate ? stamp.timeMillis() - arrived : 0, wholeSets);
     Invariant.check(Payload.format(payload) <= draft.format(), "every server can read a change");
+    job.guard().confirm();
     if (number != Draft.NO_ID) {
       writer.numbers().used();
     }
@@ -335,7 +341,8 @@ final class Attempt implements Write {
       return draft.timeMillis();
     }
     WriteDates.Newer newer = writer.dates().newerThan(arrived, draft.timeMillis());
-    if (newer.anyUnder(checked, job.judgedByCondition(), writer.directory().schema())) {
+    if (newer.anyUnder(checked, job.judgedByCondition(), writer.directory().schema())
+        || namesFound.stream().anyMatch(newer::has)) {
       throw Requester.overtaken();
     }
     return arrived;

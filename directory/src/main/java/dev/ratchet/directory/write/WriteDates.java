@@ -167,7 +167,7 @@ final class WriteDates {
     }
 
     /** An edit may keep an older version, so only the rest of its stamp names its change. */
-    private boolean has(Stamp stamp) {
+    boolean has(Stamp stamp) {
       return spans(stamp.timeMillis())
           && !isOlder(it ->
               it.stamp.originUsn() == stamp.originUsn()

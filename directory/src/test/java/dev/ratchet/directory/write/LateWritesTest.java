@@ -281,7 +281,21 @@ class LateWritesTest {
   }
 
   @Test
-  void butANewEntryOfItsNameOvertakesADelete() {
+  void aNamesakeOvertakesAWriteThatNamesIt() {
+    here.core.pass(500);
+    here.save(delete(CAT), person(CAT));
+    here.core.pass(500);
+    assertThat(
+            List.of(
+                modify(CAT, "add: title|title: nurse"),
+                modify(NURSES, "add: member|member: " + CAT),
+                modify(ANN, "add: manager|manager: " + CAT)))
+        .map(write -> afterWaiting(1000, write))
+        .containsOnly(ResultCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aNewEntryOfItsNameOvertakesADelete() {
     here.core.pass(500);
     here.save(delete(BOB), person(BOB));
     here.core.pass(500);

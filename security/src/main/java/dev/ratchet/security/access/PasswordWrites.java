@@ -146,8 +146,8 @@ public final class PasswordWrites {
       // Last, so that only someone who gave the right old password learns of earlier ones.
       for (byte[] fresh : valuesSet(update.mods())) {
         done =
-            done.thenCompose(
-                mods -> requireUnused(turn, target, bookkeeping, fresh).thenApply(_ -> mods));
+            done.thenCompose(mods ->
+                requireUnused(turn, target, bookkeeping, fresh, access).thenApply(_ -> mods));
       }
     }
     ServiceKeys.Written account =
@@ -198,7 +198,11 @@ public final class PasswordWrites {
 
   /** Only for an account's own change: to anyone else the answer would give its passwords away. */
   private CompletableFuture<Void> requireUnused(
-      HashTurn turn, Entry account, PasswordBookkeeping bookkeeping, byte[] fresh) {
+      HashTurn turn,
+      Entry account,
+      PasswordBookkeeping bookkeeping,
+      byte[] fresh,
+      WriteAccess access) {
     Policy policy = bookkeeping.policy();
     PasswordAges ages = new PasswordAges(account);
     if (ages.tooYoung(policy, bookkeeping.now())) {
@@ -211,9 +215,7 @@ public final class PasswordWrites {
     return pool.check(turn, mustDiffer ? bookkeeping.history().used(account) : List.of(), fresh)
         .thenAccept(check -> {
           if (check.matched() != null) {
-            throw new PolicyException(
-                PolicyError.PASSWORD_IN_HISTORY,
-                "the password has been used before; choose another");
+            access.noteUsedPassword();
           }
         });
   }

@@ -11,6 +11,7 @@ import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.PolicyError;
 import dev.ratchet.directory.request.RdnRules;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.WriteGuard;
@@ -63,6 +64,7 @@ public final class WriteAccess implements WriteGuard {
   private final Grants grants;
   private final InstantSource clock;
   private volatile boolean copies;
+  private volatile boolean setsUsedPassword;
   private volatile List<Mod> amended = List.of();
   private volatile @Nullable Entry checkedAgainst;
   private volatile @Nullable PasswordBookkeeping bookkeeping;
@@ -214,6 +216,19 @@ public final class WriteAccess implements WriteGuard {
     return mods.stream().anyMatch(mod -> reading.hidesNamesIn(mod.attr()))
         ? reading.hiddenNames().sparingHidden(mods, target)
         : mods;
+  }
+
+  void noteUsedPassword() {
+    setsUsedPassword = true;
+  }
+
+  /** So a guess at the present password that is wrong replaces it, and cannot be made unseen. */
+  @Override
+  public void confirm() throws Refusal {
+    if (setsUsedPassword) {
+      throw Refusal.byPolicy(
+          PolicyError.PASSWORD_IN_HISTORY, "the password has been used before; choose another");
+    }
   }
 
   @Override
