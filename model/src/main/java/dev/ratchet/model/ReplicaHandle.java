@@ -95,8 +95,13 @@ public interface ReplicaHandle {
 
   UUID invocationId();
 
-  /** The cluster's time, whatever this machine's clock says. */
+  /** The cluster's time, whatever this machine's clock says, if it {@link #knowsTime}. */
   long timeMillis();
+
+  /** If not, {@link #timeMillis} is only the latest of the clocks in reach. */
+  default boolean knowsTime() {
+    return true;
+  }
 
   /** The cluster's {@link Format}, which only rises. */
   int format();

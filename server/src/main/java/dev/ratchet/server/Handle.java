@@ -153,6 +153,11 @@ final class Handle implements ReplicaHandle {
   }
 
   @Override
+  public boolean knowsTime() {
+    return replica.knowsTime();
+  }
+
+  @Override
   public long timeMillis() {
     return replica.timeMillis();
   }

@@ -1,6 +1,7 @@
 package dev.ratchet.simulator;
 
 import static dev.ratchet.replication.port.Timing.SLEW_PERCENT;
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.simulator.check.DatesAreRight;
@@ -42,6 +43,15 @@ class ClockRateHistoriesTest {
     Story story = cutOff(6);
     story.server("B").detuneClocks(percent);
     assertRightAfterAMinute(story);
+  }
+
+  @Test
+  void aSiteWhoseClocksAllRunFastStillWaitsFiveSecondsBeforeItSavesAlone() {
+    Story story = Story.inSites(4, 2);
+    story.seconds(15);
+    List.of("A", "C").forEach(server -> story.server(server).slewClocks(SLEW_PERCENT));
+    story.network("AC BD");
+    assertThat(story.timeToSave("A")).isGreaterThanOrEqualTo(4999 * MILLISECOND);
   }
 
   private static Story cutOff(int servers) {

@@ -44,6 +44,22 @@ class HungDiskHistoriesTest {
     story.settle();
   }
 
+  /** The site's five seconds begin with the stall, since nothing crosses from then on. */
+  @ParameterizedTest
+  @CsvSource({"A,1", "A,3", "B,1", "B,3", "C,1", "C,3", "D,1", "D,3"})
+  void aSiteSavesAloneInTimeWhenACutFollowsAStalledDisk(String stalled, int seconds) {
+    Story story = Story.inSites(4, 2);
+    story.seconds(15);
+    story.server(stalled).slowSyncs(4 * Scheduler.SECOND);
+    List.of("A", "B").forEach(server -> story.send(server, SimEdit.Kind.MODIFY));
+    story.seconds(seconds - 0.6);
+    story.network("AC BD");
+    story.server(stalled).slowSyncs(0);
+    writeAt(story, "ABCD");
+    List.of("A", "B").forEach(story::save);
+    story.settle();
+  }
+
   @Test
   void storesThatAllHangLeaveNobodyOut() {
     Story story = Story.inSites(4, 2);

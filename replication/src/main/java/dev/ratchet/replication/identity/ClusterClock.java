@@ -70,6 +70,11 @@ public final class ClusterClock {
     return host.uptimeMillis() - slewedMillis;
   }
 
+  /** What the uptime had gained by slewing at the last {@link #steadyMillis}. */
+  public long slewedMillis() {
+    return slewedMillis;
+  }
+
   /** Safe on any thread. */
   public long millis() {
     long own = host.timeMillis();

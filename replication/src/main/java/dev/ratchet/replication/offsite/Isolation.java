@@ -25,6 +25,7 @@ final class Isolation {
   private final AwakeClock clock;
   private final SiteNews news;
   private long silentSince;
+  private long slewedBefore;
   private boolean progressing;
   private boolean hadProgress;
   private boolean silent;
@@ -46,7 +47,7 @@ final class Isolation {
 
   /** This server does not listen yet, or there is no other site to listen for. */
   void rest() {
-    silentSince = clock.awake();
+    beginSilence();
     progressing = false;
     hadProgress = false;
     silent = false;
@@ -54,17 +55,24 @@ final class Isolation {
     alone = false;
   }
 
+  private void beginSilence() {
+    silentSince = clock.awake();
+    slewedBefore = self.clock().slewedMillis();
+  }
+
   void advance(boolean progress) {
     // Safety rule: alone-by-silence.
     // Progress may have gone on until just before the turn that finds it gone.
     if (progress || progressing) {
-      silentSince = clock.awake();
+      beginSilence();
       hadProgress = true;
     }
     progressing = progress;
 
+    long gained = Math.max(0, self.clock().slewedMillis() - slewedBefore);
     silent =
-        clock.reached(silentSince + silence) || (goesByMates() && news.anyMateIs(Standing.SILENT));
+        clock.reached(silentSince + silence + gained)
+            || (goesByMates() && news.anyMateIs(Standing.SILENT));
     seemsAlone = silent && peers.all().stream().noneMatch(this::objects);
     // Apart from its site a server saves nothing, and its silence says nothing of the other sites.
     boolean apart = !progress && !hearsItsSite();

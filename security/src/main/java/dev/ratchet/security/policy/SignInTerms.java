@@ -146,6 +146,11 @@ public final class SignInTerms {
     return !hours(account).get(hour);
   }
 
+  public static boolean hasOpenAndClosedHours(Entry account) {
+    int open = hours(account).cardinality();
+    return open > 0 && open < HOURS_BYTES * Byte.SIZE;
+  }
+
   /** Those of the week in which the account may sign in. */
   public static BitSet hours(Entry account) {
     return hours(

@@ -2,9 +2,11 @@ package dev.ratchet.security.signin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.PolicyError;
+import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.ServerWrite;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.write.Writer;
@@ -123,6 +125,9 @@ public final class Authenticator {
    */
   public CompletableFuture<SignIn> signIn(
       Supplier<Vouchers.Vouched> voucher, String wanted, String client) {
+    if (!replica.knowsTime()) {
+      return lacksTime();
+    }
     HashTurn turn = refusals.turn(client, wanted);
     long askedAt = System.nanoTime();
     return settle(
@@ -243,6 +248,9 @@ public final class Authenticator {
   }
 
   private CompletableFuture<SignIn> attempt(HashTurn turn, @Nullable Entry entry, byte[] password) {
+    if (entry != null && !replica.knowsTime() && needsTime(entry)) {
+      return lacksTime();
+    }
     long askedAt = System.nanoTime();
     return (entry == null
             ? completedFuture(Verdict.unknownAccount())
@@ -251,6 +259,23 @@ public final class Authenticator {
                 : check(turn, entry, password)
                     .thenCompose(checked -> admit(turn, entry, password, checked)))
         .thenCompose(verdict -> whenDue(turn, new SignIn(entry, verdict), askedAt));
+  }
+
+  private boolean needsTime(Entry entry) {
+    return !root(entry)
+        && (Way.PASSWORD.dependsOnTime(entry, configuration)
+            || Bar.NEEDS_CODE.holds(entry, configuration, clock.millis())
+            || Account.passwords(entry).stream().anyMatch(stored -> expires(entry, stored)));
+  }
+
+  private boolean expires(Entry entry, byte[] stored) {
+    return !configuration.isNeverLocked(entry)
+        && new PasswordAges(entry).expiresAt(stored, configuration.policy(entry)) != Account.NEVER;
+  }
+
+  private static CompletableFuture<SignIn> lacksTime() {
+    return CompletableFuture.failedFuture(
+        Refusal.of(ResultCode.BUSY, "this server does not know the cluster's time yet"));
   }
 
   private CompletableFuture<SignIn> whenDue(HashTurn turn, SignIn outcome, long askedAt) {

@@ -42,6 +42,9 @@ public enum Bar {
   NO_GRACE,
   MUST_CHANGE;
 
+  /** Later than any time that an attribute can name. */
+  private static final long FAR_FUTURE = Account.NEVER / 2;
+
   /** An unreadable time bars. */
   public boolean holds(Entry account, Configuration configuration, long now) {
     return switch (this) {
@@ -78,6 +81,13 @@ public enum Bar {
       }
       case MUST_CHANGE -> Account.mustChangePassword(account);
     };
+  }
+
+  /** Whether it holds at some times and not at others. All but the hours change at most once. */
+  boolean dependsOnTime(Entry account, Configuration configuration) {
+    return this == OUTSIDE_HOURS
+        ? SignInTerms.hasOpenAndClosedHours(account)
+        : holds(account, configuration, 0) != holds(account, configuration, FAR_FUTURE);
   }
 
   /** For a bar that holds: whether it will lift without any write. */

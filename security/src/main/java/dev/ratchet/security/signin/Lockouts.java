@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,7 @@ public final class Lockouts {
   private final Writer writer;
 
   private final InstantSource clock;
+  private final BooleanSupplier knowsTime;
   private final Set<Long> ending = ConcurrentHashMap.newKeySet();
   private final Map<Long, Unsaved> unsaved = new ConcurrentHashMap<>();
 
@@ -84,12 +86,14 @@ public final class Lockouts {
       Configuration configuration,
       Writer writer,
       InstantSource clock,
+      BooleanSupplier knowsTime,
       ScheduledExecutorService timer) {
     this.directory = directory;
     this.configuration = configuration;
     this.writer = writer;
 
     this.clock = clock;
+    this.knowsTime = knowsTime;
     Periodic.schedule(timer, "lockouts", RETRY_MILLIS, this::retry);
   }
 
@@ -131,10 +135,14 @@ public final class Lockouts {
     return !unsaved.isEmpty() && unsaved.containsKey(id);
   }
 
-  /** Whether the way is closed, by the account's entry or by a lockout that is not saved yet. */
+  /**
+   * Whether the way is closed, by the account's entry, by a lockout that is not saved yet, or for
+   * want of the time.
+   */
   public boolean isClosed(Way way, Entry entry, long now) {
     return (!unsaved.isEmpty() && holds(unsaved.get(entry.id()), entry, now))
-        || way.isClosed(entry, configuration, now);
+        || way.isClosed(entry, configuration, now)
+        || (!knowsTime.getAsBoolean() && way.dependsOnTime(entry, configuration));
   }
 
   /** Tells the other servers of the account's lockout, if it has a new one. Nobody waits. */

@@ -61,6 +61,11 @@ public enum Way {
         bar -> !ignored.contains(bar) && !bar.endsByItself(account), account, configuration, now);
   }
 
+  boolean dependsOnTime(Entry account, Configuration configuration) {
+    return !account.dn().equals(configuration.rootDn())
+        && bars.stream().anyMatch(bar -> bar.dependsOnTime(account, configuration));
+  }
+
   /** The administrator cannot be barred. */
   private boolean isClosedBy(
       Predicate<Bar> counts, Entry account, Configuration configuration, long now) {

@@ -99,7 +99,7 @@ public final class SiteShowsSavedWrites implements Observer {
   }
 
   private boolean isExcused(Machine reader, Told change, SimRequest request) {
-    return request.sentAt() < reader.hiddenPauseEndedAt() + lease
+    return request.sentAt() < reader.hiddenPauseEndedAt() + reader.timeToCount(lease)
         || reader.runsUnderOldToken()
         || siteOf(reader).givenUp
         || wasForgottenUnseen(reader, change.fact)

@@ -31,6 +31,7 @@ public final class Simulation {
   private final Tuning tuning;
   private final Cluster cluster;
   private final SplittableRandom random;
+  private final SplittableRandom rates;
 
   /**
    * What one seed did.
@@ -60,6 +61,7 @@ public final class Simulation {
     this.seed = seed;
     this.askedServers = askedServers;
     random = new SplittableRandom(seed);
+    rates = new SplittableRandom(~seed);
     int drawn = random.nextInt(500) == 0 ? random.nextInt(8, 41) : oneOf(3, 3, 3, 4, 4, 5, 5, 6, 7);
     int servers = askedServers == ANY_SIZE ? drawn : askedServers;
     int sites = servers > 40 ? 14 : oneOf(1, 1, 2, 3);
@@ -108,6 +110,7 @@ public final class Simulation {
       }
       cluster.settle();
       for (int episodes = oneOf(1, 1, 2, 2, 3); episodes > 0; episodes--) {
+        slewClocks();
         int losses = oneOf(1, 1, 1, 1, 1, 1, 2, 2, 4);
         if (cluster.living().stream().map(Machine::site).distinct().count() > 1
             && random.nextInt(4) == 0) {
@@ -157,6 +160,12 @@ public final class Simulation {
         cluster.now(),
         cluster.world.digest(),
         violation);
+  }
+
+  /** In one episode of four, clocks run at the fastest and the slowest rates that are allowed. */
+  private void slewClocks() {
+    int most = rates.nextInt(4) == 0 ? Timing.SLEW_PERCENT : 0;
+    cluster.living().forEach(machine -> machine.slewClocks(most * rates.nextInt(-1, 2)));
   }
 
   private Conditions conditions(int servers) {

@@ -262,8 +262,10 @@ public final class Machine {
 
   /** Its time service runs its wall clock and its uptime that much fast, or slow if negative. */
   public void slewClocks(int percent) {
-    world.tell(this, "has its clocks slewed by " + percent + "%");
-    slew = slew.from(now(), percent);
+    if (percent != slew.percent()) {
+      world.tell(this, "has its clocks slewed by " + percent + "%");
+      slew = slew.from(now(), percent);
+    }
   }
 
   /** The same by a fault of its hardware, which nothing on the machine can measure. */
@@ -278,9 +280,12 @@ public final class Machine {
 
   /** When its clocks will have counted so many at their present rate, or now if they have. */
   long whenTicks(long ticks) {
-    return now()
-        + Math.ceilDiv(
-            100 * Math.max(0, ticks - ticks()), 100 + slew.percent() + oscillator.percent());
+    return now() + timeToCount(Math.max(0, ticks - ticks()));
+  }
+
+  /** How long its clocks take to count so many microseconds, at their present rate. */
+  public long timeToCount(long micros) {
+    return Math.ceilDiv(100 * micros, 100 + slew.percent() + oscillator.percent());
   }
 
   long slewedMillis() {
