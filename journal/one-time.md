@@ -24,7 +24,7 @@ It is the median of the voters' clocks. Voters are linked to each other anyway, 
 A server of 0.5.0 still answers with its own clock, and so counts as a voter.
 
 **What is left.** Most voters that are ahead together carry the cluster with them. A cluster that has been ahead stays so until the last voter's clock is set right.
-A whole site that starts in a cut goes by its own clocks, if they agree. A server that does not know the time still answers sign-ins, by its own clock.
+A whole site that starts in a cut goes by its own clocks, if they agree. What a server does [without the time](without-the-time.md), and [with a slewed clock](clock-rates.md), was settled later.
 
 ## Restores
 

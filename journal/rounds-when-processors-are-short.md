@@ -45,6 +45,7 @@ At 300 µs the last row gives 189 / 368, and no request fails.
 
 **One mate's word.** A grant of no length says whether its sender's own leases were valid. If so, the sender showed every common change at a moment after the request came, and its floors name all that it showed.
 So a server that shows those floors may answer. It goes on asking all the others at the usual pace, which serves when a WAN cut makes one mate's floor unreachable. A mate says so only between whole batches, as its floors are made of those.
+This [gave stale answers](bugs/paused-mate-makes-a-lagging-server-stale.md) after a hidden pause, and has been removed.
 
 ## On machines of their own
 
