@@ -8,9 +8,12 @@ record ClockReading(long least, long most, long at) {
   /** Two sound clocks take longer than this to drift apart by a millisecond. */
   private static final long DRIFT_MILLIS = 5000;
 
-  /** The clock showed a time within those bounds at some moment between the two uptimes. */
+  /**
+   * The clock showed a time within those bounds at some moment between the two uptimes. Rounding
+   * can put steady uptimes out of order.
+   */
   static ClockReading between(long leastMillis, long mostMillis, long askedAt, long now) {
-    return new ClockReading(leastMillis - now, mostMillis - askedAt, now);
+    return new ClockReading(leastMillis - now, mostMillis - Math.min(askedAt, now), now);
   }
 
   /**

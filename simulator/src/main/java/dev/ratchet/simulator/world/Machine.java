@@ -45,6 +45,8 @@ public final class Machine {
   private boolean used;
   private boolean paused;
   private long pausedAt;
+  private long ticksAtPause;
+  private long slewedAtPause;
   private long thawedAt = Long.MIN_VALUE;
   private long uptimeHiddenAt = -1;
   private long hiddenPauseEndedAt = Long.MIN_VALUE / 2;
@@ -104,7 +106,11 @@ public final class Machine {
 
   public void pause() {
     world.tell(this, "is paused");
-    pausedAt = paused ? pausedAt : now();
+    if (!paused) {
+      pausedAt = now();
+      ticksAtPause = ticks();
+      slewedAtPause = slewedMillis();
+    }
     paused = running() != null;
   }
 
@@ -123,9 +129,9 @@ public final class Machine {
    */
   public void resumeHidden(boolean setsWallClock) {
     if (paused && process != null) {
-      long millis = (now() - pausedAt) / MILLISECOND;
+      long millis = (ticks() - ticksAtPause) / MILLISECOND;
       world.tell(this, "has an uptime that misses its pause");
-      process.hideUptime(millis);
+      process.hideUptime(millis, slewedMillis() - slewedAtPause);
       uptimeHiddenAt = now();
       if (!setsWallClock) {
         clockErrorMillis -= millis;

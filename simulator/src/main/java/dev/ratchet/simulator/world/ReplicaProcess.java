@@ -159,7 +159,8 @@ final class ReplicaProcess implements Host {
     busyUntil = Math.max(busyUntil, scheduler.now()) + machine.microsPerEvent;
   }
 
-  void hideUptime(long millis) {
+  void hideUptime(long millis, long slewedMillis) {
+    slewOffsetMillis -= slewedMillis;
     uptimeOffsetMillis -= millis;
   }
 
