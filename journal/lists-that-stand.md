@@ -28,3 +28,11 @@ Voter sets, member lists and owners' claims take no margin: each is one above th
 Five of those seconds were the pause before a source whose fetches had failed was tried again. That pause is now 3 s, and the same seeds take 4.4 to 8.1 s.
 
 **What is left.** `reopen` still marks nothing. A disk from the history that it gave up brings back that history's writes, and also its removals, voters and members. If those name servers that are gone, an operator has to remove or readmit them.
+The script `disk-from-before-a-reopen-removes-a-serving-server` shows it. These were weighed later, and none was built.
+
+| Option | Finding |
+|---|---|
+| Keep every disk that lacks the mark closed, as after a whole restore. | A single revert would need an operator. |
+| Empty every reverted disk that lacks the mark. | A server that was away at the `reopen` and got a new token would lose writes that nobody gave up. |
+| The mark names the servers that answered. A disk of theirs that lacks it gives nothing to its peers, and is replaced by a copy. | It looks sound. It needs the marks in the greeting, and a server that sets a sound disk aside by itself, which none does today. |
+

@@ -123,10 +123,6 @@ def revert(lab, name, image):
     launch(lab, name)
 
 
-def last_words(lab, name):
-    return lab.log(name).splitlines()[-1].partition(" ")[2]
-
-
 def machine_snapshot(lab, name):
     """The data directory and the credentials, as in a VM's snapshot. The lab needs --own-credentials."""
     with paused(lab, name):
