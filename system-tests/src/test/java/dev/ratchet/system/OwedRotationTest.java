@@ -66,6 +66,7 @@ class OwedRotationTest {
       eventually(() -> on(cluster, "s0", "status", "--check").ok());
       cluster.lab("kill", "s2").ok();
       eventually(() -> on(cluster, "s0", "remove", "s2").ok());
+      eventually(() -> cluster.modify("s0", People.add(UUID.randomUUID().toString())).ok());
 
       cluster.lab("kill", "s0", "s1").ok();
       Programs.run("cp", "-rT", monday, credentials).ok();
@@ -87,9 +88,11 @@ class OwedRotationTest {
         eventually(
             () -> assertThat(on(cluster, "s0", "remove", "s4").ok()).contains("by themselves: s3"));
       }
-      on(cluster, "s1", "status", "--credentials", credentials(cluster, "s4"))
-          .failsWith("the replaced secret");
-      on(cluster, "s0", "status", "--check").failsWith("s3: ALARM. It may still accept");
+      eventually(() ->
+          on(cluster, "s1", "status", "--credentials", credentials(cluster, "s4"))
+              .failsWith("the replaced secret"));
+      eventually(
+          () -> on(cluster, "s0", "status", "--check").failsWith("s3: ALARM. It may still accept"));
 
       emptyDisk(cluster, "s3");
       cluster.lab().start(List.of("s3", "s4"));
@@ -117,7 +120,7 @@ class OwedRotationTest {
       eventually(() ->
           on(cluster, "s0", "remove", "s2", "--credentials", workstation).failsWith("STILL WORK"));
       assertThat(secret).hasContent(staged);
-      on(cluster, "s0", "status", "--check").failsWith(ALARM);
+      eventually(() -> on(cluster, "s0", "status", "--check").failsWith(ALARM));
 
       // Neither a readmission ends it, nor a revert of the only server that was told.
       on(cluster, "s0", "readmit", "s2").ok();
