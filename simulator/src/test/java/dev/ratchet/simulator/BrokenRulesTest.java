@@ -561,8 +561,7 @@ class BrokenRulesTest extends BrokenRules {
             "a removed server stays out",
             OperatorsPrevail.NAME,
             "GateHistoriesTest.aServerThatWasWronglyDeclaredGoneRejoinsWithItsWritesOnceLetBack",
-            new Patch(
-                "Membership", "return !roster.isDeclaredGone(hello.address())", "return true"),
+            new Patch("Membership", "return !isRemoved(hello)", "return true"),
             new Patch("Gate", "&& peers.membership().exclusion() == null", "")));
   }
 }
