@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the groups whose member lists a batch changes without editing them, by renaming, moving or
- * deleting a member or one of its ancestors. The {@link AffectedReferrers} are added to them. It
- * reads the store as it is before the batch.
+ * deleting a member or one of its ancestors. The {@link AffectedReferrers} are added to them, and
+ * so are the entries that move with an ancestor. It reads the store as it is before the batch.
  */
 final class AffectedGroups {
   /** Clients' writes wait while these are read. */
@@ -73,7 +73,7 @@ final class AffectedGroups {
     if (reshapes) {
       addRivals(moved.addAll(changes.marked.toArray()));
     }
-    moved.addAll(displaced);
+    int tops = moved.addAll(displaced).size();
     for (int i = 0; i < moved.size() && moved.size() <= max; i++) {
       long id = moved.get(i);
       if (visited.add(id) && (reshapes || Ids.contains(displaced, id))) {
@@ -82,6 +82,9 @@ final class AffectedGroups {
     }
     if (moved.size() > max) {
       return null;
+    }
+    for (int i = tops; i < moved.size(); i++) {
+      groups.add(moved.get(i));
     }
     addGroupsOf(moved.sorted());
     // After a crash, a client may have seen a link that this batch makes, but not the move.

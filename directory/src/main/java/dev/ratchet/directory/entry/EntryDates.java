@@ -3,6 +3,10 @@ package dev.ratchet.directory.entry;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.published.SyncFloor;
+import dev.ratchet.directory.state.Row;
+import dev.ratchet.directory.tree.FormerNames;
+import dev.ratchet.directory.tree.Place;
+import java.util.function.ToLongFunction;
 
 /**
  * When an {@link Entry} counts as changed on this server.
@@ -11,11 +15,35 @@ import dev.ratchet.directory.published.SyncFloor;
  */
 record EntryDates(Entry entry, PublishedState published, SyncFloor floor) {
   long usnChanged() {
-    return floor.usnChanged(entry.row(), refers(), lost());
+    long moved = movedWithUnit(Row::usn, floor.groupsUsn());
+    return Math.max(
+        floor.usnChanged(entry.row(), refers(), lost()), moved == 0 ? 0 : floor.clientUsn(moved));
   }
 
   long arrivedSeconds() {
-    return floor.arrivedSeconds(entry.row(), refers(), lost());
+    long moved = movedWithUnit(Row::arrivedSeconds, floor.groupsSeconds());
+    return Math.max(
+        floor.arrivedSeconds(entry.row(), refers(), lost()),
+        moved == 0 ? 0 : Math.max(moved, floor.seededSeconds()));
+  }
+
+  /**
+   * A batch that moves too many entries to date each raises the groups' floor. So such a move is no
+   * later than that floor, or than the last change of the renamed entry above this one. 0 for none.
+   */
+  private long movedWithUnit(ToLongFunction<Row> date, long ofFloor) {
+    long own = entry.row().usn();
+    long latest = 0;
+    for (Place at = entry.place().parent();
+        own < floor.groupsUsn() && at.id() >= EntryId.FIRST_IMPORTED;
+        at = at.parent()) {
+      if (published.store().row(at.id()) instanceof Row above
+          && above.usn() > own
+          && FormerNames.wasEverRenamed(above.state())) {
+        latest = Math.max(latest, date.applyAsLong(above));
+      }
+    }
+    return Math.min(latest, ofFloor);
   }
 
   private boolean lost() {

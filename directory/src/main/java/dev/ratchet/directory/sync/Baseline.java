@@ -2,10 +2,7 @@ package dev.ratchet.directory.sync;
 
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.state.AttributeState;
-import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.model.Stamp;
-import dev.ratchet.schema.Types;
+import dev.ratchet.directory.tree.FormerNames;
 import java.util.Set;
 import java.util.UUID;
 
@@ -40,14 +37,6 @@ public record Baseline(long sinceUsn, Set<UUID> displaced) {
   }
 
   boolean renamed(Entry entry) {
-    return entry.row().usn() >= sinceUsn && wasEverRenamed(entry.state());
-  }
-
-  /** A name that an import or an add gave has the stamp of the objectSid, which never changes. */
-  static boolean wasEverRenamed(EntryState state) {
-    Stamp named = state.nameStamp();
-    return named.beats(EntryState.IMPORTED)
-        && !(state.attribute(Types.OBJECT_SID.name()) instanceof AttributeState.Whole sid
-            && sid.stamp().compareTo(named) == 0);
+    return entry.row().usn() >= sinceUsn && FormerNames.wasEverRenamed(entry.state());
   }
 }

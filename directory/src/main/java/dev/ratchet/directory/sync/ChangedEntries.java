@@ -18,6 +18,7 @@ import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Family;
 import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.directory.upkeep.Purges;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
@@ -235,7 +236,7 @@ public final class ChangedEntries {
     // A delete of format 1 keeps no entryUUID.
     unknown |= !state.whole() || (content.dependencies.onGroups() && state.isGroup());
     if (state.name() instanceof Name name) {
-      noteParent(name.parent(), Baseline.wasEverRenamed(state));
+      noteParent(name.parent(), FormerNames.wasEverRenamed(state));
     }
     if (Tombstone.of(directory, id) instanceof Tombstone kept
         && directory.get(kept.uuid()) == null

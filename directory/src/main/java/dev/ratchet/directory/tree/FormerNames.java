@@ -10,6 +10,8 @@ import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Removals;
+import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.storage.CachedStore;
 import dev.ratchet.directory.storage.Family;
@@ -19,6 +21,7 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.Types;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
@@ -177,6 +180,14 @@ public final class FormerNames {
   private long first(int kind) {
     long[] versions = store.term(term(kind));
     return versions.length == 0 ? Long.MAX_VALUE : versions[0];
+  }
+
+  /** A name that an import or an add gave has the stamp of the objectSid, which never changes. */
+  public static boolean wasEverRenamed(EntryState state) {
+    Stamp named = state.nameStamp();
+    return named.beats(EntryState.IMPORTED)
+        && !(state.attribute(Types.OBJECT_SID.name()) instanceof AttributeState.Whole sid
+            && sid.stamp().compareTo(named) == 0);
   }
 
   /** The versions at which an entry was undeleted, in order. */

@@ -1,0 +1,47 @@
+package dev.ratchet.directory.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.directory.search.Access;
+import dev.ratchet.directory.search.Cursor;
+import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Times;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PolledMovesTest {
+  /** A batch dates few entries one by one, and many by a floor. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1100})
+  void aPollFindsThoseBelowAMovedUnit(int people, @TempDir Path folder) throws Exception {
+    try (WritableStore store = new WritableStore(folder)) {
+      store.save(WritableStore.unit("ou=ward,o=h"));
+      for (int i = 0; i < people; i++) {
+        store.save("dn: uid=p" + i + ",ou=ward,o=h|objectClass: account");
+      }
+      store.passInStore(Duration.ofDays(3650));
+      List<String> terms =
+          List.of(
+              "uSNChanged>=" + (store.directory.appliedUsn() + 1),
+              "modifyTimestamp>=" + Times.text(1000 * store.directory.published().nowSeconds()));
+      store.save(WritableStore.rename("ou=ward,o=h", "ou=ward", "ou=icu,o=h"));
+      for (String term : terms) {
+        Filter poll =
+            Filter.compile(com.unboundid.ldap.sdk.Filter.create(term), store.directory.schema());
+        Cursor cursor =
+            store.directory.search(store.entry("ou=icu,o=h"), Scope.CHILDREN, poll, Access.ALL);
+        int found = 0;
+        while (!cursor.done()) {
+          found += cursor.next() == null ? 0 : 1;
+        }
+        assertThat(found).as(term).isEqualTo(people + 1);
+      }
+    }
+  }
+}
