@@ -89,7 +89,9 @@ public record ShownEnds(EntryFinder lookup) {
 
   /** Null if it is deleted. */
   public @Nullable Entry memberOf(StoredEnd end) {
-    return lookup.find(tree -> tree.find(end.end().member()));
+    return end.memberId() != EntryId.NONE && lookup.entry(end.memberId()) instanceof Entry member
+        ? member
+        : lookup.find(tree -> tree.find(end.end().member()));
   }
 
   /**

@@ -8,8 +8,10 @@ import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,9 +35,8 @@ public final class GroupEnds {
   private final long group;
   private final Map<UUID, List<StoredEnd>> byMember = new LinkedHashMap<>();
   private final List<StoredEnd> byTime = new ArrayList<>();
-  private final List<StoredEnd> saved = new ArrayList<>();
+  private final Set<StoredEnd> saved = Collections.newSetFromMap(new IdentityHashMap<>(1));
   private final List<byte[]> receipts = new ArrayList<>();
-  private final Set<String> listed = new HashSet<>();
   private final List<byte[]> unread = new ArrayList<>();
 
   private GroupEnds(long group) {
@@ -56,14 +57,19 @@ public final class GroupEnds {
       whole.values().forEach(value -> ends.add(value, whole.stamp(), entries));
     }
     ends.byTime.sort(Comparator.comparingLong(each -> each.end().millis()));
-    ends.byTime.stream().filter(ends::hasReceipt).forEach(ends.saved::add);
+    Set<String> listed =
+        ends.receipts.stream()
+            .flatMap(receipt -> marksIn(receipt).stream())
+            .collect(Collectors.toSet());
+    ends.byTime.stream()
+        .filter(end -> !listed.isEmpty() && listed.contains(mark(end)))
+        .forEach(ends.saved::add);
     return ends;
   }
 
   private void add(byte[] value, Stamp stamp, Function<Dn, Optional<UUID>> entries) {
     if (isReceipt(value)) {
       receipts.add(value);
-      listed.addAll(marksIn(value));
     } else if (StoredEnd.parse(value, stamp, entries) instanceof StoredEnd stored) {
       byMember.computeIfAbsent(stored.end().member(), _ -> new ArrayList<>(1)).add(stored);
       byTime.add(stored);
@@ -102,7 +108,12 @@ public final class GroupEnds {
   }
 
   public boolean hasReceipt(StoredEnd end) {
-    return !listed.isEmpty() && listed.contains(mark(end));
+    for (StoredEnd own : saved.isEmpty() ? List.<StoredEnd>of() : of(end.end().member())) {
+      if (saved.contains(own) && Arrays.equals(own.value(), end.value())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean isEmpty() {

@@ -24,7 +24,8 @@ import java.util.concurrent.CompletableFuture;
  * A write by which a server follows up some of a group's ends, unless one has changed meanwhile.
  */
 record EndChore(Step step, List<StoredEnd> ends) implements WriteGuard {
-  static final int AT_ONCE = 5000;
+  /** Each write reads all of the group's ends, so few large ones cost least. */
+  static final int AT_ONCE = 25_000;
 
   enum Step {
     /** Dates the group, and tells the history that the members have left. */

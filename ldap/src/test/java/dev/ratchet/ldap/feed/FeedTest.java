@@ -209,6 +209,22 @@ class FeedTest {
   }
 
   @Test
+  void aUrlFollowsARenameInTheCopy() throws Exception {
+    String group = "cn=reports," + BASE;
+    admin.add(
+        "dn: " + group,
+        "objectClass: groupOfURLs",
+        "memberURL: ldap:///" + BASE + "??sub?(manager=" + user(1) + ")");
+    Copy copy = new Copy(admin, group, "(&)", "memberURL");
+    copy.visit();
+    admin.modifyDN(user(2), "uid=other", true);
+    assertThat(copy.visit()).isZero();
+    admin.modifyDN(user(1), "uid=chief", true);
+    assertThat(copy.visit()).isEqualTo(1);
+    assertThat(copy.names.values()).singleElement().asString().contains("manager=uid=chief");
+  }
+
+  @Test
   void aMembershipThatEndsLeavesTheCopy() throws Exception {
     Copy copy = new Copy(admin, EVERYONE, "(&)", "member");
     copy.visit();
