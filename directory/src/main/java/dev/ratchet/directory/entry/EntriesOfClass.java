@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ public final class EntriesOfClass<T> {
   private final PublishedState published;
   private final String objectClass;
   private final LongFunction<Optional<T>> reader;
-  private volatile @Nullable Known<T> known;
+  private final AtomicReference<@Nullable Known<T>> known = new AtomicReference<>();
 
   public EntriesOfClass(
       PublishedState published, String objectClass, LongFunction<Optional<T>> reader) {
@@ -46,24 +47,34 @@ public final class EntriesOfClass<T> {
   @SuppressWarnings(
       "ReferenceEquality") // A change of the schema or the indexes makes a new catalog.
   public Known<T> current() {
-    Known<T> last = known;
-    Catalog catalog = published.catalog();
-    if (last != null && last.catalog == catalog && last.usn == published.seenUsn()) {
-      return last;
+    while (true) {
+      Known<T> last = known.get();
+      Catalog catalog = published.catalog();
+      if (last != null && last.catalog == catalog && last.usn == published.seenUsn()) {
+        return last;
+      }
+      List<byte[]> terms = last != null && last.catalog == catalog ? last.terms : terms(catalog);
+      Known<T> next =
+          refreshed(
+              last != null && last.catalog.schema() == catalog.schema()
+                  ? new Known<>(last.usn, catalog, terms, last.listed, last.byId)
+                  : new Known<>(0, catalog, terms, new long[0], Map.of()));
+      // Threads that notice a change together share what the first has made of it.
+      if (known.compareAndSet(last, next) || (last != null && next.byId == last.byId)) {
+        return next;
+      }
     }
-    Known<T> next = refreshed(last != null && last.catalog == catalog ? last : none(catalog));
-    known = next;
-    return next;
   }
 
-  private Known<T> none(Catalog catalog) {
+  private List<byte[]> terms(Catalog catalog) {
     Filter ofClass =
         Filter.compile(
             com.unboundid.ldap.sdk.Filter.equals("objectClass", objectClass), catalog.schema());
     int index = Objects.requireNonNull(catalog.ready(Types.OBJECT_CLASS, false)).number();
-    List<byte[]> terms =
-        ofClass.leaves().map(leaf -> Keys.term(index, ((Filter.Equal) leaf).normalized())).toList();
-    return new Known<>(0, catalog, terms, new long[0], Map.of());
+    return ofClass
+        .leaves()
+        .map(leaf -> Keys.term(index, ((Filter.Equal) leaf).normalized()))
+        .toList();
   }
 
   private Known<T> refreshed(Known<T> last) {
