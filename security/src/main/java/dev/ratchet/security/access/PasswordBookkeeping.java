@@ -9,6 +9,7 @@ import dev.ratchet.schema.View;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Policy;
 import dev.ratchet.security.signin.PasswordAges;
+import dev.ratchet.security.signin.PasswordHistory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -50,7 +51,7 @@ record PasswordBookkeeping(Policy policy, long now, boolean self, boolean forces
       extra.add(Mod.discard(Types.PWD_GRACE_USE_TIME));
       extra.add(Mod.discard(View.UNICODE_PASSWORD.attr(current.schema()).type()));
     }
-    extra.addAll(history().after(current, given));
+    extra.addAll(history().after(current, PasswordWrites.valuesSet(given)));
     return apartFrom(given, extra);
   }
 

@@ -10,7 +10,6 @@ import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.schema.Types;
-import dev.ratchet.security.access.PasswordHistory;
 import dev.ratchet.security.hashing.HashTurn;
 import dev.ratchet.security.hashing.PasswordPool;
 import dev.ratchet.security.password.Digest;

@@ -1,4 +1,4 @@
-package dev.ratchet.security.access;
+package dev.ratchet.security.signin;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -48,7 +48,7 @@ public record PasswordHistory(int length, long nowMillis) {
   }
 
   /** The stored values that a new password must not match: the current ones, and those kept. */
-  List<byte[]> used(Entry account) {
+  public List<byte[]> used(Entry account) {
     return Stream.concat(
             texts(Account.passwords(account)), kept(newestFirst(account)).stream().map(Item::hash))
         .distinct()
@@ -56,8 +56,8 @@ public record PasswordHistory(int length, long nowMillis) {
         .toList();
   }
 
-  /** What a write with these modifications, already hashed, does to the history. */
-  List<Mod> after(Entry account, List<Mod> mods) {
+  /** What a write that sets these hashes does to the history. */
+  public List<Mod> after(Entry account, List<byte[]> hashes) {
     if (length == 0 && account.values(Types.PWD_HISTORY.attr()).isEmpty()) {
       return List.of();
     }
@@ -68,7 +68,7 @@ public record PasswordHistory(int length, long nowMillis) {
         prepend(all, hash);
       }
     }
-    for (String hash : texts(PasswordWrites.valuesSet(mods)).toList()) {
+    for (String hash : texts(hashes).toList()) {
       all.removeIf(item -> item.hash.equals(hash));
       prepend(all, hash);
     }
