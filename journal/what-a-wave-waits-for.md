@@ -37,7 +37,8 @@ A clinic's lines can be the shortest, and the tree then joins two fast sites thr
 | Two missed sites fail a wave only if one lists a remote witness in the other | Built. A deputy that has only just become a witness may be missing from that list. |
 | Dial a second server of a blocked site | Removed again. The pull after its answer sends the photo over that link too. With the three changes so far, two of four runs on real servers failed. |
 | Remember a full line from wave to wave, and count a site as missed from the start of the first wave that did not hear it | Built. The first write then took 5.5 to 6.0 s, and most later ones 0.4 to 1.0 s. |
-| Ask the witnesses that stand by, while a large change arrives on every WAN link of the tree | Built together with the last, and not measured by itself. |
+| Ask the witnesses that stand by, while a large change arrives on every WAN link of the tree | Replaced. A site that hangs from the clinic may have its only standby there too, and one write then took 12 s. |
+| List a server of a third site as a witness for that time, and ask it | Built. That write took 1.4 s. A second parent would have sent the photo again. |
 
 A photo that *leaves* the owner's site over its only tree link still holds up that site's writes, plain or conditional. Asking a second witness then would send the photo twice, perhaps over the same line.
 

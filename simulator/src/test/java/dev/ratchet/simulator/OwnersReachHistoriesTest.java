@@ -56,15 +56,18 @@ class OwnersReachHistoriesTest {
 
   /** After two minutes the tree leads through a clinic, whose lines are the shortest. */
   @ParameterizedTest
-  @CsvSource({"1, 6", "1, 120", "2, 6", "2, 120"})
-  void aPhotoOnTheLinesOfClinicsStopsNoConditionalWrite(int clinics, int seconds) {
-    Story story = withClinics(clinics, seconds);
+  @CsvSource({"C, A, 1, 6", "C, A, 1, 120", "C, A, 2, 6", "C, A, 2, 120", "A, C, 1, 6"})
+  void aPhotoOnTheLinesOfClinicsStopsNoConditionalWrite(
+      String clinic, String hub, int clinics, int seconds) {
+    Story story = withClinics(clinic, hub, clinics, seconds);
     long sentAt = story.cluster.now();
-    sendPhoto(story, "C");
+    sendPhoto(story, clinic);
     while (story.cluster.now() - sentAt < 60 * SECOND) {
       story.seconds(2);
+      long began = story.cluster.now();
       story.save("B", new SimSession(), CONDITIONAL);
-      story.seconds(4);
+      assertThat(story.cluster.now() - began).isLessThan(8 * SECOND);
+      story.seconds(3);
     }
   }
 
@@ -101,14 +104,15 @@ class OwnersReachHistoriesTest {
     assertThat(fate).isCompletedWithValue(expected);
   }
 
-  /** A and B share a fast line. Every other is slow. */
-  private static Story withClinics(int clinics, int seconds) {
+  /** The hub and B share a fast line. Every other is slow. */
+  private static Story withClinics(String clinic, String hub, int clinics, int seconds) {
     Story story = Story.inSites(2 * (2 + clinics), 2 + clinics);
-    List<String> fast = List.of(story.server("A").site(), story.server("B").site());
+    List<String> fast = List.of(story.server(hub).site(), story.server("B").site());
     var wires = story.cluster.world.wires;
     wires.lengthenWan((a, b) -> fast.containsAll(List.of(a, b)) ? 40 * MILLISECOND : 0);
     story.seconds(seconds);
-    story.save("A", new SimSession(), CONDITIONAL);
+    story.server(clinic).retire();
+    story.save("B", new SimSession(), CONDITIONAL);
     wires.tap((from, to, _, _) ->
         wires.slowWan(fast.containsAll(List.of(from.site(), to.site())) ? 0 : 30 * MILLISECOND));
     return story;

@@ -7,8 +7,10 @@ import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.record.Control;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,13 @@ final class RemoteWitnesses {
         wanted.add(peer.address());
       }
     }
+    Set<String> fullSites = offSiteUsn < log.lastUsn() ? sitesBehindFullLines() : Set.of();
+    if (!fullSites.isEmpty() && relief(fullSites) instanceof Peer relief) {
+      relief.askToHold(log.lastUsn());
+      if (!wanted.contains(relief.address())) {
+        wanted.add(relief.address());
+      }
+    }
     long age = peers.clock().awake() - writtenAt;
     boolean lacks = listed == null ? !wanted.isEmpty() : !listed.containsAll(wanted);
     boolean spares =
@@ -87,30 +96,45 @@ final class RemoteWitnesses {
     if (counted.containsAll(wanted) || isQueued(wanted)) {
       countedAt = peers.clock().awake();
     }
-    if (offSiteUsn < log.lastUsn()) {
-      passFullLines();
-    }
   }
 
   /**
-   * A large change on its way here holds up the confirmations behind it. If that is so on every WAN
-   * link of the tree, the witnesses that stand by are asked for theirs.
+   * A large change on its way here holds up the confirmations behind it. These are the sites at the
+   * ends of the tree's WAN links, if that is so on all of them, and otherwise none.
    */
-  private void passFullLines() {
-    boolean anyFull = false;
+  private Set<String> sitesBehindFullLines() {
+    Set<String> sites = new HashSet<>();
     for (Peer peer : peers.active()) {
       if (peer.isInTree() && counts(peer)) {
-        if (peer.arrivingMillis() <= self.timing().quiet()) {
-          return;
+        if (!isFull(peer)) {
+          return Set.of();
         }
-        anyFull = true;
+        sites.add(peer.hello().site());
       }
     }
-    if (anyFull) {
-      peers.all().stream()
-          .filter(peer -> !peer.isInTree() && counts(peer))
-          .forEach(peer -> peer.askToHold(log.lastUsn()));
+    return sites;
+  }
+
+  private boolean isFull(Peer peer) {
+    return peer.arrivingMillis() > self.timing().quiet();
+  }
+
+  /** A server of a third site to confirm meanwhile. It is not followed, so it sends nothing. */
+  private @Nullable Peer relief(Set<String> fullSites) {
+    List<String> sites =
+        new ArrayList<>(log.ledger().siteMap().secondSitesOf(self.settings().site()));
+    sites.removeAll(fullSites);
+    Optional<Peer> linked =
+        peers.all().stream()
+            .filter(
+                peer -> sites.contains(peer.hello().site()) && peer.isServing() && !isFull(peer))
+            .min(Comparator.comparing((Peer peer) -> !counts(peer)).thenComparing(Peer::address));
+    if (linked.isEmpty() && !sites.isEmpty()) {
+      log.ledger().roster().layout().serversOf(sites.getFirst()).stream()
+          .limit(2)
+          .forEach(peers::reach);
     }
+    return linked.orElse(null);
   }
 
   private void count(List<String> witnesses, long offSiteUsn) {
