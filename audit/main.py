@@ -79,8 +79,8 @@ def report(path: Path, forge: bool) -> bool:
     held = True
     for promise, verdicts in checks.judge(run).items():
         broken = any(verdict.findings for verdict in verdicts.values())
-        held &= not broken
         tried = any(verdict.judged for verdict in verdicts.values())
+        held &= tried and not broken
         print(f"{promise}: {'BROKEN' if broken else 'held' if tried else 'not tried'}")
         for name, verdict in verdicts.items():
             count = f"{len(verdict.findings):,} of {verdict.judged:,} broken"

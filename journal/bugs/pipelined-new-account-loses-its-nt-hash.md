@@ -6,6 +6,6 @@
 
 **Cause.** A write that has waited gets the version of its arrival, so the NT hash did not seem newer than the add's password.
 
-**Fix.** One server's changes are ordered by their USNs, and the key's age is taken from its stamp's time.
+**Fix.** One server's changes are ordered by their USNs, and the key's age runs from its stamp's time to the password's arrival. While it ran to the password's turn, a busy server still lost 1 of 300.
 
 **Test.** `ServiceKeysTest.soDoesOneThatHasWaitedInAPipeline`.

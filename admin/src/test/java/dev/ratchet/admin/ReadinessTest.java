@@ -13,6 +13,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
@@ -54,8 +55,10 @@ final class ReadinessTest {
         endless.stop();
         await(ready, "200 ready\n");
       } finally {
-        admin.interrupt();
-        admin.join();
+        // Only its sleep ends the thread. A real server never interrupts it.
+        do {
+          admin.interrupt();
+        } while (!admin.join(Duration.ofMillis(100)));
       }
     }
   }

@@ -533,7 +533,12 @@ public final class Security implements AutoCloseable {
         !hashes
             ? writer.write(whole, options, access)
             : passwordWrites
-                .protect(caller, whole, access, clearText)
+                .protect(
+                    caller,
+                    whole,
+                    access,
+                    clearText,
+                    clock.millis() - options.requester().waitedMillis())
                 .thenCompose(safe -> writer.write(safe, options, access))
                 .exceptionally(this::refused);
     return result.thenApply(answer -> withoutHidden(answer, reading));

@@ -98,9 +98,12 @@ class ServiceKeysTest extends TwoServers {
   @Test
   void soDoesOneThatHasWaitedInAPipeline() {
     pass(5000);
-    server.save(person("uid=new,o=h") + "|objectClass: extensibleObject");
+    assertThat(savesAfterWaiting(2000, person("uid=new,o=h") + "|objectClass: extensibleObject"))
+        .isTrue();
     assertThat(savesAfterWaiting(2000, set("uid=new,o=h", NT, HASH))).isTrue();
-    server.save(set("uid=new,o=h", "userPassword", hash("clientPass")));
+    pass(3000);
+    assertThat(savesAfterWaiting(5000, set("uid=new,o=h", "userPassword", hash("clientPass"))))
+        .isTrue();
     assertThat(server.values("uid=new,o=h", NT)).containsExactly(HASH);
   }
 

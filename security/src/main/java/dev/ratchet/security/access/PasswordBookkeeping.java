@@ -19,7 +19,8 @@ import java.util.List;
  * @param self whether the account's owner writes
  * @param forcesChange whether the owner has to replace a password that this write sets
  */
-record PasswordBookkeeping(Policy policy, long now, boolean self, boolean forcesChange) {
+record PasswordBookkeeping(
+    Policy policy, long now, long sentAt, boolean self, boolean forcesChange) {
   static final String TOO_YOUNG = "the password was changed too recently";
 
   PasswordHistory history() {

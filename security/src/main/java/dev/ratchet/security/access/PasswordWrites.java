@@ -106,9 +106,10 @@ public final class PasswordWrites {
    * hashed for a caller who may not make it.
    *
    * @param clearText true if values are passwords even where they look like hashes
+   * @param sentAt when the write reached its first server
    */
   public CompletableFuture<ParsedWrite> protect(
-      Caller caller, ParsedWrite update, WriteAccess access, boolean clearText)
+      Caller caller, ParsedWrite update, WriteAccess access, boolean clearText, long sentAt)
       throws LDAPException {
     Entry whole = update instanceof ParsedWrite.Add ? null : directory.get(update.dn());
     Entry target = whole == null ? null : Account.light(whole);
@@ -129,7 +130,7 @@ public final class PasswordWrites {
             && policy.mustChange()
             && (target == null || !configuration.grants(target.id()).serviceAccount());
     PasswordBookkeeping bookkeeping =
-        new PasswordBookkeeping(policy, clock.millis(), self, forcesChange);
+        new PasswordBookkeeping(policy, clock.millis(), sentAt, self, forcesChange);
     access.keep(bookkeeping, target);
     CompletableFuture<List<Mod>> done = CompletableFuture.completedFuture(new ArrayList<>());
     for (Mod mod : update.mods()) {
@@ -167,7 +168,7 @@ public final class PasswordWrites {
             return new ParsedWrite.Modify(update.dn(), mods);
           }
           mods.addAll(bookkeeping.forAdd(mods));
-          mods.addAll(keys.mods(account, bookkeeping.now()));
+          mods.addAll(keys.mods(account, bookkeeping.now(), bookkeeping.sentAt()));
           return new ParsedWrite.Add(update.dn(), mods);
         });
   }

@@ -316,7 +316,8 @@ public final class WriteAccess implements WriteGuard {
         all.addAll(
             keys.mods(
                 new ServiceKeys.Written(current, mods, directory.schema(), configuration),
-                records.now()));
+                records.now(),
+                records.sentAt()));
       }
       byte[] lock = Account.lock(current);
       if (renews && !editsLock && !Bars.isPermanent(lock) && (lock != null || !records.self())) {

@@ -176,7 +176,8 @@ final class FirstSignIns {
         .thenCombine(
             ServiceKeys.derive(password, written, pool, turn),
             (hash, keys) -> {
-              List<Mod> mods = keys.mods(written, replica.timeMillis());
+              long now = replica.timeMillis();
+              List<Mod> mods = keys.mods(written, now, now);
               mods.add(new Mod(Mod.Kind.REPLACE, Types.USER_PASSWORD.attr(), List.of(hash)));
               return mods;
             })

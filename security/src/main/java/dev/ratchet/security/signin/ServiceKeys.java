@@ -70,7 +70,7 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
    * Replaces each key that the account has or should have. One that cannot be made is removed. So
    * is one that it lacks, which a reset on another server may be giving it.
    */
-  public List<Mod> mods(Written account, long now) {
+  public List<Mod> mods(Written account, long now, long sentAt) {
     Map<String, List<byte[]>> keys = new LinkedHashMap<>();
     HexFormat hex = HexFormat.of().withUpperCase();
     keys.put(
@@ -92,7 +92,7 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
       }
     }
     keys.forEach((attribute, values) -> {
-      if (ntHash.isEmpty() && account.hasSentAhead(attribute, now)) {
+      if (ntHash.isEmpty() && account.hasSentAhead(attribute, sentAt)) {
         account.replace(attribute, account.held(attribute), mods);
       } else if (account.current != null || !values.isEmpty()) {
         account.replace(attribute, values, mods);
