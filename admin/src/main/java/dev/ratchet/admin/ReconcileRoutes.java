@@ -5,12 +5,15 @@ import dev.ratchet.admin.http.AdminRequest;
 import dev.ratchet.admin.http.Reply;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.model.RunId;
 import dev.ratchet.reconcile.api.Following;
 import dev.ratchet.reconcile.api.Plans.Renumbering;
 import dev.ratchet.reconcile.api.Recovering.Tasks;
+import dev.ratchet.reconcile.follow.ClusterChanges;
 import dev.ratchet.reconcile.follow.FollowedMoves;
 import dev.ratchet.reconcile.follow.Mirror;
 import dev.ratchet.reconcile.follow.MirroredPolicies;
+import dev.ratchet.reconcile.follow.MirroredReadRules;
 import dev.ratchet.reconcile.recover.Recoveries;
 import java.io.IOException;
 import java.util.List;
@@ -42,6 +45,20 @@ record ReconcileRoutes(ServedDirectory served) {
         yield follow(
             policies.session(),
             directory -> new MirroredPolicies(directory, served.writes(request)).apply(policies));
+      }
+      case "POST /api/follow/read-rules" -> {
+        Following.ReadRules body = request.body(Following.ReadRules.class);
+        yield follow(
+            body.session(),
+            directory ->
+                new MirroredReadRules(directory, served.writes(request)).apply(body.rules()));
+      }
+      case "POST /api/follow/changes" -> {
+        Following.Position from = request.body(Following.Position.class);
+        yield served.read(directory -> {
+          RunId run = served.replicas().awaitSession("").sessionToken(directory.seenUsn()).run();
+          return ClusterChanges.since(from, directory, run.toString());
+        });
       }
       case "GET /api/password-holders" ->
           served.read(directory ->

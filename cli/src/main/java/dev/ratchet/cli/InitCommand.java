@@ -80,7 +80,8 @@ final class InitCommand implements Callable<Integer> {
 
   @Option(
       names = "--accept-open-access",
-      description = "Import although an aci denies reading in a way that is not carried over.")
+      description =
+          "Import although the old server hid something in a way that is not carried over.")
   boolean acceptOpenAccess;
 
   @Option(

@@ -71,6 +71,13 @@ class FirstSignInTest extends TwoServers {
   }
 
   @Test
+  void nothingIsStoredJustAfterAForcedReset() throws Exception {
+    old.modify("dn: " + BOB, "changetype: modify", "add: pwdLastSet", "pwdLastSet: 0");
+    assertThat(server.signsIn(BOB, "old")).isTrue();
+    assertThat(server.values(BOB, "userPassword")).isEmpty();
+  }
+
+  @Test
   void itLosesToAnEarlierResetInAnotherSite() {
     other.save(set(BOB, "userPassword", "reset"));
     pass(1000);

@@ -1,10 +1,13 @@
 package dev.ratchet.cli.reconcile;
 
+import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.interop.foreign.CarriedPolicy;
+import dev.ratchet.interop.foreign.CarriedReadRule;
 import dev.ratchet.reconcile.api.CopyBatch;
 import dev.ratchet.reconcile.api.Following;
 import dev.ratchet.reconcile.api.Following.Copies;
+import dev.ratchet.reconcile.api.Following.Handling;
 import dev.ratchet.reconcile.api.Following.Result;
 import dev.ratchet.reconcile.api.Following.Results;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
@@ -15,7 +18,9 @@ import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster as {@code ratchet follow} writes to it, through one server after another. */
 final class ClusterCopy implements Destination {
@@ -23,6 +28,8 @@ final class ClusterCopy implements Destination {
 
   private final CopyBatch batch = new CopyBatch();
   private final List<String> aside = new ArrayList<>();
+  private final List<String> rechecked = new ArrayList<>();
+  private final List<String> passwordUnseen = new ArrayList<>();
   private final List<Consumer<Result>> waiting = new ArrayList<>();
   private final UnsureWrites unsure = new UnsureWrites();
   private OneServer.Session server;
@@ -42,15 +49,20 @@ final class ClusterCopy implements Destination {
   void goOnWith(OneServer.Session next) throws IOException {
     server = next;
     batch.take();
-    aside.clear();
-    waiting.clear();
+    forgetBatch();
     post(List.of());
   }
 
   @Override
-  public void send(EntryCopy copy, boolean stepsAside, Consumer<Result> result) throws IOException {
+  public void send(EntryCopy copy, Handling handling, Consumer<Result> result) throws IOException {
     waiting.add(result);
-    if (stepsAside) {
+    if (handling.rechecked()) {
+      rechecked.add(copy.uuid());
+    }
+    if (handling.passwordUnseen()) {
+      passwordUnseen.add(copy.uuid());
+    }
+    if (handling.aside()) {
       aside.add(copy.uuid());
     }
     if (batch.add(copy)) {
@@ -66,9 +78,22 @@ final class ClusterCopy implements Destination {
 
         waiting.get(i).accept(results.get(i));
       }
-      waiting.clear();
-      aside.clear();
+      forgetBatch();
     }
+  }
+
+  private void forgetBatch() {
+    List.of(waiting, aside, rechecked, passwordUnseen).forEach(List::clear);
+  }
+
+  @Override
+  public List<Result> addReadRules(List<CarriedReadRule> rules) throws IOException {
+    return post("follow/read-rules", new Following.ReadRules(session, rules), true);
+  }
+
+  @Override
+  public Following.Changes changesSince(Following.Position from) throws IOException {
+    return server.post("follow/changes", from, Following.Changes.class);
   }
 
   @Override
@@ -92,7 +117,8 @@ final class ClusterCopy implements Destination {
   }
 
   private List<Result> post(List<EntryCopy> copies) throws IOException {
-    return post("follow", new Copies(session, aside, copies), !copies.isEmpty());
+    return post(
+        "follow", new Copies(session, aside, copies, rechecked, passwordUnseen), !copies.isEmpty());
   }
 
   private List<Result> post(String path, Object body, boolean mayWrite) throws IOException {
@@ -127,6 +153,11 @@ final class ClusterCopy implements Destination {
   @Override
   public InputStream foreignUuids() throws IOException {
     return server.download("foreign-uuids").body();
+  }
+
+  @Override
+  public @Nullable String nameOf(UUID uuid) throws IOException {
+    return server.find(Filter.equals("entryUUID", uuid.toString())).stream().findAny().orElse(null);
   }
 
   /** How many times an entry has been written. */

@@ -50,6 +50,11 @@ public final class FollowCommand implements Callable<Integer> {
       description = "The most entries to delete in a day. Default: a fifth, from 20 to 10,000.")
   @Nullable Long maxDeletes;
 
+  @Option(
+      names = "--accept-open-access",
+      description = "Be in step although an aci denies reading in a way that is not carried over.")
+  boolean acceptOpenAccess;
+
   private boolean hasCompared;
 
   @Override
@@ -100,7 +105,8 @@ public final class FollowCommand implements Callable<Integer> {
       if (Product.of(reading) != Product.ACTIVE_DIRECTORY) {
         requirePasswords(entries, session);
       }
-      Follower follower = new Follower(cluster, entries, deletes, Dn.of(base), hasCompared);
+      Follower follower =
+          new Follower(cluster, entries, deletes, Dn.of(base), hasCompared, acceptOpenAccess);
       search.start();
       boolean whole = compare(search, follower);
       while (whole) {
@@ -109,7 +115,10 @@ public final class FollowCommand implements Callable<Integer> {
         if (follower.isOutdated()) {
           break;
         }
-        report.state(follower, cluster.changed(), once ? System.nanoTime() : search.heardAtNanos());
+        report.state(
+            follower,
+            cluster.changed(),
+            once ? System.nanoTime() : follower.settledAtNanos(search.heardAtNanos()));
         hasCompared = true;
         if (once) {
           return follower.problems().isEmpty() && follower.heldBack().isEmpty() ? 0 : 1;

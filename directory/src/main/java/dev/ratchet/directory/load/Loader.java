@@ -1,5 +1,6 @@
 package dev.ratchet.directory.load;
 
+import dev.ratchet.directory.recycle.RetiredNumbers.Retired;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
@@ -42,6 +43,11 @@ public final class Loader implements AutoCloseable {
   /** Throws {@link UncheckedIOException} if the disk fails. */
   public void add(Dn dn, Map<Attr, List<byte[]>> attributes, long line) {
     load.add(dn, attributes, line);
+  }
+
+  /** Keeps these from ever being given to a new entry. For the thread that finishes. */
+  public void retire(List<Retired> numbers) {
+    load.retired.addAll(numbers);
   }
 
   /** Call it once every {@link #add} has returned. */

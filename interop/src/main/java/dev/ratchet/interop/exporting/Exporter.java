@@ -9,6 +9,7 @@ import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.Members;
+import dev.ratchet.directory.recycle.RetiredNumbers;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
@@ -16,6 +17,7 @@ import dev.ratchet.directory.state.MemberEnd;
 import dev.ratchet.interop.foreign.ImportedReadRules.ReadRule;
 import dev.ratchet.interop.foreign.Layout;
 import dev.ratchet.interop.ldif.ExportMarks;
+import dev.ratchet.interop.ldif.ExportedNumbers;
 import dev.ratchet.interop.ldif.LdifWriter;
 import dev.ratchet.interop.openldap.OpenLdapForms;
 import dev.ratchet.interop.openldap.OpenLdapNames;
@@ -154,6 +156,9 @@ public final class Exporter {
     if (withConfig && !undefined.isEmpty()) {
       writeRuleForUndefined();
     }
+    if (withConfig) {
+      ExportedNumbers.write(RetiredNumbers.of(directory.published()), out);
+    }
     if (withHours.sum() > 0) {
       ExportWarning.writeTo(
           out,
@@ -174,7 +179,7 @@ public final class Exporter {
             undefined,
             List.of(),
             List.of(),
-            false);
+            List.of());
     String cn = rule.freeName(dn -> directory.get(dn) == null);
     LdifWriter text = new LdifWriter();
     text.field("dn", ReadRule.dn(cn).toString().getBytes(UTF_8));
@@ -322,6 +327,7 @@ public final class Exporter {
     }
     if (withConfig) {
       add(Types.UNBOUND_MEMBER.attr(), BoundValues.notesForImport(entry, directory), attributes);
+      add(Types.IDLE_SINCE.attr(), configuration.impliedIdleStart(entry), attributes);
     }
     for (Attr attr : entry.derived()) {
       if (!attr.type().operational()) {

@@ -1,6 +1,8 @@
 package dev.ratchet.interop.foreign;
 
 import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Schema;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -100,8 +102,32 @@ public final class Bookkeeping {
   public static boolean covers(Attr attr) {
     return ATTRIBUTES.contains(attr.type().key())
         || PREFIXES.stream().anyMatch(attr.type().key()::startsWith)
-        || attr.options().contains("deleted")
-        || attr.options().contains("deletedattribute");
+        || isRemoved(attr);
+  }
+
+  /** Whether it only has such a name: someone has defined it as an ordinary attribute. */
+  public static boolean isNamesake(Attr attr) {
+    AttributeType type = attr.type();
+    return covers(attr)
+        && !isRemoved(attr)
+        && type.known()
+        && type.id() < 0
+        && !type.standIn()
+        && !type.operational()
+        && type.view() == null;
+  }
+
+  /** The names of the attributes that {@link #isNamesake} holds for. */
+  public static List<String> namesakesIn(Schema schema) {
+    return schema.types().stream()
+        .filter(type -> isNamesake(type.attr()))
+        .map(AttributeType::name)
+        .sorted()
+        .toList();
+  }
+
+  private static boolean isRemoved(Attr attr) {
+    return attr.options().contains("deleted") || attr.options().contains("deletedattribute");
   }
 
   public static boolean isTombstone(String objectClass) {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ImportedPolicies {
   private static final List<Kind> KINDS =
-      List.of(Kind.PASSWORD, Kind.DS389, Kind.KERBEROS, Kind.DOMAIN);
+      List.of(Kind.PASSWORD, Kind.DS389, Kind.KERBEROS, Kind.FINE_GRAINED, Kind.DOMAIN);
 
   private static final Map<String, String> NEVER_EXPIRING = Map.of("pwdMaxAge", "0");
 

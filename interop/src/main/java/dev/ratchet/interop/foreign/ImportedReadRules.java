@@ -9,11 +9,13 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.policy.ReadRule.Audience;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +33,6 @@ public final class ImportedReadRules {
    * @param attributes none for whole entries
    * @param scopes none for the whole base
    * @param readers the accounts and groups that may read
-   * @param self whether an account may read its own entry
    */
   public record ReadRule(
       String name,
@@ -39,7 +40,7 @@ public final class ImportedReadRules {
       Collection<String> attributes,
       Collection<Dn> scopes,
       List<Dn> readers,
-      boolean self) {
+      List<Audience> audience) {
     public static Dn dn(String cn) {
       return Layout.CONFIG.child(Rdn.of("cn=" + cn));
     }
@@ -48,7 +49,7 @@ public final class ImportedReadRules {
       return freeName(name, isFree);
     }
 
-    static String freeName(String name, Predicate<Dn> isFree) {
+    public static String freeName(String name, Predicate<Dn> isFree) {
       String cn = name;
       for (int number = 2; !isFree.test(dn(cn)); number++) {
         cn = name + "-" + number;
@@ -64,7 +65,7 @@ public final class ImportedReadRules {
       put(entry, "ratchetAttribute", attributes);
       put(entry, "ratchetScope", scopes);
       put(entry, "member", readers);
-      put(entry, "ratchetAudience", self ? List.of("self") : List.of());
+      put(entry, "ratchetAudience", audience);
       return entry;
     }
 
@@ -79,6 +80,8 @@ public final class ImportedReadRules {
     }
   }
 
+  private static final String OPENLDAP_SETTINGS = "1.3.6.1.4.1.4203.1.12.2.";
+
   private final Set<String> customAttributes =
       new ConcurrentSkipListSet<>(String.CASE_INSENSITIVE_ORDER);
   private final Set<Dn> hiddenEntries = ConcurrentHashMap.newKeySet();
@@ -89,6 +92,19 @@ public final class ImportedReadRules {
   public void met(AttributeType type) {
     if (type.id() < 0 && !type.supplied() && !ReadAccess.declaredSecret(type)) {
       customAttributes.add(type.name());
+    }
+  }
+
+  /**
+   * For one that may get its first value later. The old server's own settings and bookkeeping never
+   * do, and a view without stored values shows nothing of that server's.
+   */
+  public void defined(AttributeType type) {
+    if (type.view() == null
+        && !type.standIn()
+        && !type.oid().startsWith(OPENLDAP_SETTINGS)
+        && (!Bookkeeping.covers(type.attr()) || Bookkeeping.isNamesake(type.attr()))) {
+      met(type);
     }
   }
 
@@ -109,6 +125,24 @@ public final class ImportedReadRules {
     return List.copyOf(untranslated);
   }
 
+  /** The rule that hides the attributes which were {@link #met}, if any need it. */
+  public Optional<ReadRule> onAttributes() {
+    return Optional.of(
+            new ReadRule(
+                "imported-attributes",
+                "Attributes of a custom schema, which the old server may have hidden.",
+                customAttributes,
+                List.of(),
+                List.of(),
+                List.of()))
+        .filter(rule -> !rule.attributes().isEmpty());
+  }
+
+  /** The rules that were made from an aci. */
+  public List<ReadRule> translated() {
+    return List.copyOf(translated);
+  }
+
   /** Adds the rules under names that are not {@code taken}, and returns what to tell the user. */
   public List<String> writeTo(Loader loader, Set<Dn> taken) {
     translated.forEach(rule -> write(rule, loader, taken));
@@ -122,25 +156,15 @@ public final class ImportedReadRules {
                   List.of(),
                   hiddenEntries,
                   List.of(),
-                  false),
+                  List.of()),
               loader,
               taken);
       report.add(
           "hid %,d entries from all but administrators with the read rule %s"
               .formatted(hiddenEntries.size(), dn));
     }
-    if (!customAttributes.isEmpty()) {
-      Dn dn =
-          write(
-              new ReadRule(
-                  "imported-attributes",
-                  "Attributes of a custom schema, which the old server may have hidden.",
-                  customAttributes,
-                  List.of(),
-                  List.of(),
-                  false),
-              loader,
-              taken);
+    if (onAttributes().orElse(null) instanceof ReadRule rule) {
+      Dn dn = write(rule, loader, taken);
       report.add(
           "hid these attributes, which are not built in and so are unreadable to ordinary users: "
               + String.join(", ", customAttributes));

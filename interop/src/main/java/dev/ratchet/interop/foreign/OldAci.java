@@ -9,6 +9,7 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.policy.ReadRule.Audience;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -112,16 +113,21 @@ public final class OldAci {
         }
       }
     }
-    return attributes.contains("*") ? rule(List.of(), readers, self) : attributeRule(readers, self);
+    // Every denial holds, whatever another aci grants.
+    List<Audience> audience =
+        self ? List.of(Audience.SELF, Audience.NOBODY_ELSE) : List.of(Audience.NOBODY_ELSE);
+    return attributes.contains("*")
+        ? rule(List.of(), readers, audience)
+        : attributeRule(readers, audience);
   }
 
   private @Nullable ReadRule omission(String subjects) {
     return plain && allButAttributes && isEveryone(subjects)
-        ? attributeRule(List.of(), true)
+        ? attributeRule(List.of(), List.of(Audience.SELF))
         : null;
   }
 
-  private @Nullable ReadRule attributeRule(List<Dn> readers, boolean self) {
+  private @Nullable ReadRule attributeRule(List<Dn> readers, List<Audience> audience) {
     // The others are hidden anyway, and this rule's readers must not gain them.
     List<String> builtIn =
         attributes.stream()
@@ -131,21 +137,21 @@ public final class OldAci {
             .map(AttributeType::name)
             .distinct()
             .toList();
-    return builtIn.isEmpty() ? null : rule(builtIn, readers, self);
+    return builtIn.isEmpty() ? null : rule(builtIn, readers, audience);
   }
 
-  private ReadRule rule(List<String> hidden, List<Dn> readers, boolean self) {
+  private ReadRule rule(List<String> hidden, List<Dn> readers, List<Audience> audience) {
     return new ReadRule(
         "imported-aci-" + field.line(),
         field.text(),
         hidden,
         List.of(scope),
         readers.stream().distinct().toList(),
-        self);
+        audience);
   }
 
   /** Whether ordinary users would read it, or some of what the pattern stands for. */
-  private static boolean isReadable(String attribute) {
+  static boolean isReadable(String attribute) {
     AttributeType type = Schema.initial().type(attribute);
     return attribute.contains("*")
         || (!ReadAccess.secret(type) && !Bookkeeping.covers(type.attr()));

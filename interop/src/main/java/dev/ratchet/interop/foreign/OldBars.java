@@ -87,7 +87,7 @@ public record OldBars(OldEntry entry, OldPolicies policies, AccountState state) 
     return signs().contains(key);
   }
 
-  private static boolean sets(OldEntry policy, String limit) {
+  static boolean sets(OldEntry policy, String limit) {
     return policy.has(limit) && !policy.has(limit, "0");
   }
 
@@ -172,6 +172,7 @@ public record OldBars(OldEntry entry, OldPolicies policies, AccountState state) 
         "its policy's pwdMaxAge");
     state.lockIf(
         locks
+            && policies.enforcesIdleLimit(policy)
             && state.outlasted(
                 Math.max(changed, entry.time("pwdLastSuccess")), policy.number("pwdMaxIdle")),
         "its policy's pwdMaxIdle");
@@ -268,16 +269,22 @@ public record OldBars(OldEntry entry, OldPolicies policies, AccountState state) 
     if (entry.number("accountExpires") > 0) {
       state.endAt(fileTime("accountExpires"), "accountExpires");
     }
-    OldEntry domain = policies.governing(entry, Kind.DOMAIN);
+    Kind kind =
+        policies.governing(entry, Kind.FINE_GRAINED) != null ? Kind.FINE_GRAINED : Kind.DOMAIN;
+    PolicySettings settings =
+        policies.governing(entry, kind) instanceof OldEntry policy
+            ? PolicySettings.of(policy, kind)
+            : null;
     if (entry.number("lockoutTime") > 0) {
       state.lockUntil(
-          lockEnd(fileTime("lockoutTime"), interval(domain, "lockoutDuration")), "lockoutTime");
+          lockEnd(fileTime("lockoutTime"), settings == null ? 0 : settings.lockout()),
+          "lockoutTime");
     }
     if ((flags & ControlFlags.PASSWORD_NEVER_EXPIRES) == 0 && !isComputer(entry)) {
       state.requireChangeIf(entry.has("pwdLastSet", "0"), "pwdLastSet");
       state.lockIf(
-          state.outlasted(fileTime("pwdLastSet"), interval(domain, "maxPwdAge")),
-          "the domain's maxPwdAge");
+          settings != null && state.outlasted(fileTime("pwdLastSet"), settings.maxAge()),
+          kind == Kind.DOMAIN ? "the domain's maxPwdAge" : "its policy's msDS-MaximumPasswordAge");
     }
   }
 
@@ -297,9 +304,5 @@ public record OldBars(OldEntry entry, OldPolicies policies, AccountState state) 
 
   private long fileTime(String attribute) throws LdifException {
     return entry.number(attribute) / OldEntry.TICKS_A_SECOND - SECONDS_FROM_1601_TO_1970;
-  }
-
-  private static long interval(@Nullable OldEntry domain, String attribute) throws LdifException {
-    return domain == null ? 0 : domain.interval(attribute);
   }
 }

@@ -8,6 +8,8 @@ import dev.ratchet.interop.ldif.LdifRecord;
 import dev.ratchet.interop.ldif.LdifRecord.Field;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The old server's entries that decide about other accounts: policies, roles and templates. */
 public final class OldPolicies {
+  /** OpenLDAP writes it, and enforces pwdMaxIdle, only if its setting lastbind is on. */
+  public static final String LAST_SUCCESS = "pwdlastsuccess";
+
   /** An entry that is one of them has one of these attributes. */
   public static final Set<String> SIGNS =
       Set.of(
@@ -35,6 +40,9 @@ public final class OldPolicies {
           "ipauserauthtype",
           "maxpwdage",
           "lockoutduration",
+          "msds-passwordsettingsprecedence",
+          "grouptype",
+          LAST_SUCCESS,
           "nsrolefilter",
           "nsroledn",
           "cosattribute",
@@ -43,6 +51,8 @@ public final class OldPolicies {
   /** The roles that 389 Directory Server's tools make, which ldapsearch leaves out of an export. */
   private static final Set<Rdn> USUAL_DISABLED_ROLES =
       Set.of(Rdn.of("cn=nsManagedDisabledRole"), Rdn.of("cn=nsDisabledRole"));
+
+  private static final String PRECEDENCE = "msDS-PasswordSettingsPrecedence";
 
   public enum Kind {
     /** The password policy of OpenLDAP and OpenDJ. */
@@ -54,6 +64,8 @@ public final class OldPolicies {
     KERBEROS("krbPwdPolicyReference"),
     /** FreeIPA's settings, if they ask every user for a second factor. */
     IPA_SETTINGS,
+    /** Active Directory's password policy for some accounts and groups. */
+    FINE_GRAINED,
     /** An Active Directory domain's top entry. */
     DOMAIN,
     /** A role that is held through a filter or through other roles. */
@@ -72,6 +84,11 @@ public final class OldPolicies {
   }
 
   private final Map<Kind, Map<Dn, OldEntry>> byKind = new EnumMap<>(Kind.class);
+  private final DomainGroups groups = new DomainGroups();
+  private boolean recordsSignIns;
+
+  /** The fine-grained policies, by each account or group that they name. */
+  private final Map<Dn, List<OldEntry>> applied = new HashMap<>();
 
   /** Null for any other entry. */
   public static @Nullable Kind kindOf(OldEntry entry) {
@@ -88,6 +105,8 @@ public final class OldPolicies {
       return Kind.KERBEROS;
     } else if (entry.isA("ipaGuiConfig") && entry.has("ipaUserAuthType")) {
       return Kind.IPA_SETTINGS;
+    } else if (entry.has(PRECEDENCE)) {
+      return Kind.FINE_GRAINED;
     } else if ((entry.has("maxPwdAge") || entry.has("lockoutDuration"))
         && !entry.isA("builtinDomain")) {
       return Kind.DOMAIN;
@@ -109,15 +128,77 @@ public final class OldPolicies {
       return;
     }
     OldEntry entry = new OldEntry(record);
+    recordsSignIns |= entry.has(LAST_SUCCESS);
     Kind kind = kindOf(entry);
     if (kind == Kind.LOCKING_SERVICE && entry.has("cosIndirectSpecifier")) {
       throw new LdifException(
           entry.line(),
           "an import cannot follow an indirect class of service for nsAccountLock; export with ldapsearch, which writes nsAccountLock into each entry");
     }
+    if (kind == Kind.FINE_GRAINED) {
+      for (Dn whom : entry.names("msDS-PSOAppliesTo")) {
+        applied.computeIfAbsent(whom, _ -> new ArrayList<>()).add(entry);
+      }
+    } else if (DomainGroups.isOne(entry)) {
+      groups.add(entry);
+    }
     if (kind != null) {
       byKind.computeIfAbsent(kind, _ -> new HashMap<>()).put(entry.dn(), entry);
     }
+  }
+
+  /** Whether the entry may decide about accounts, and was not offered. */
+  public boolean lacks(OldEntry entry) {
+    if (!recordsSignIns
+        && entry.has(LAST_SUCCESS)
+        && all(Kind.PASSWORD).values().stream()
+            .anyMatch(policy -> policy.isFromOpenLdap() && OldBars.sets(policy, "pwdMaxIdle"))) {
+      return true;
+    }
+    return kindOf(entry) instanceof Kind kind
+        ? !all(kind).containsKey(entry.dn())
+        : !applied.isEmpty()
+            && DomainGroups.isOne(entry)
+            && !groups.contains(entry.dn())
+            && leadsToPolicy(entry);
+  }
+
+  boolean enforcesIdleLimit(OldEntry policy) {
+    return recordsSignIns || !policy.isFromOpenLdap();
+  }
+
+  private boolean leadsToPolicy(OldEntry group) {
+    return applied.containsKey(group.dn())
+        || groups.of(group).stream().anyMatch(applied::containsKey);
+  }
+
+  /** One that names the account comes before those of its groups. A computer has none. */
+  private @Nullable OldEntry fineGrained(OldEntry account) throws LdifException {
+    if (applied.isEmpty() || OldBars.isComputer(account)) {
+      return null;
+    }
+    OldEntry own = foremost(Set.of(account.dn()));
+    return own != null ? own : foremost(groups.of(account));
+  }
+
+  /** The lowest precedence wins, and then the lowest objectGUID ([MS-ADTS] 3.1.1.4.5.36). */
+  private @Nullable OldEntry foremost(Set<Dn> named) throws LdifException {
+    OldEntry best = null;
+    for (Dn whom : named) {
+      for (OldEntry policy : applied.getOrDefault(whom, List.of())) {
+        best = best == null || precedes(policy, best) ? policy : best;
+      }
+    }
+    return best;
+  }
+
+  private static boolean precedes(OldEntry one, OldEntry other) throws LdifException {
+    int order = Long.compare(one.number(PRECEDENCE), other.number(PRECEDENCE));
+    return order != 0 ? order < 0 : Arrays.compareUnsigned(guid(one), guid(other)) < 0;
+  }
+
+  private static byte[] guid(OldEntry policy) {
+    return policy.fields("objectGUID").stream().map(Field::value).findAny().orElse(new byte[0]);
   }
 
   /** Whether an entry can be barred by its place or by its ordinary attributes. */
@@ -133,8 +214,10 @@ public final class OldPolicies {
   }
 
   /** The policy that the account names, or else that of its place, or else the default one. */
-  @Nullable OldEntry governing(OldEntry account, Kind kind) {
-    if (named(account, kind) instanceof Dn named) {
+  @Nullable OldEntry governing(OldEntry account, Kind kind) throws LdifException {
+    if (kind == Kind.FINE_GRAINED) {
+      return fineGrained(account);
+    } else if (named(account, kind) instanceof Dn named) {
       return all(kind).get(named);
     } else if (kind != Kind.DS389) {
       return defaultOf(kind);
@@ -184,7 +267,9 @@ public final class OldPolicies {
                   : policies.size() == 1 || name.contains("default") || name.contains("global");
             })
             .toList();
-    return defaults.size() == 1 && kind != Kind.DS389 ? defaults.getFirst() : null;
+    return defaults.size() == 1 && kind != Kind.DS389 && kind != Kind.FINE_GRAINED
+        ? defaults.getFirst()
+        : null;
   }
 
   /** Whether a role or a class of service gives the account nsAccountLock. */

@@ -28,6 +28,7 @@ record PolicySettings(
       case PASSWORD -> passwordPolicy(policy);
       case DS389 -> directoryServer389(policy);
       case KERBEROS -> kerberos(policy);
+      case FINE_GRAINED -> fineGrained(policy);
       case DOMAIN -> activeDirectory(policy);
       default -> throw new IllegalArgumentException(kind + " is no password policy");
     };
@@ -76,6 +77,20 @@ record PolicySettings(
         policy.number("krbPwdMaxFailure"),
         policy.number("krbPwdLockoutDuration"),
         policy.number("krbPwdFailureCountInterval"),
+        false);
+  }
+
+  private static PolicySettings fineGrained(OldEntry policy) throws LdifException {
+    return new PolicySettings(
+        policy.interval("msDS-MaximumPasswordAge"),
+        policy.interval("msDS-MinimumPasswordAge"),
+        14 * DAY,
+        0,
+        policy.number("msDS-MinimumPasswordLength"),
+        policy.number("msDS-PasswordHistoryLength"),
+        policy.number("msDS-LockoutThreshold"),
+        policy.interval("msDS-LockoutDuration"),
+        policy.interval("msDS-LockoutObservationWindow"),
         false);
   }
 

@@ -234,7 +234,9 @@ final class EntryReader {
                 ? Use.IDENTITY
                 : restrictions.isSign(attr.type()) ? Use.RESTRICTION : Use.NONE;
     restrictions.met(attr.type());
-    if (Bookkeeping.covers(attr) && !restrictions.isOwn(attr.type())) {
+    if (Bookkeeping.covers(attr)
+        && !Bookkeeping.isNamesake(attr)
+        && !restrictions.isOwn(attr.type())) {
       return new Meaning(
           null, "dropped " + attr + ", the old server's own bookkeeping", false, use);
     }

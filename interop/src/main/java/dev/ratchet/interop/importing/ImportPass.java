@@ -92,11 +92,13 @@ final class ImportPass {
   }
 
   Importer.Result run(BlockReader reader, Queue<Block> aside) throws IOException {
+    List<String> made = new ArrayList<>(checkAccessLines());
     try (Loader loader =
         Loader.create(settings.storeDir(), base, schema.current(), settings.threads())) {
       inParallel(reader, aside, loader);
       remarks.checkFinished();
       checkAccess();
+      loader.retire(remarks.retiredNumbers());
 
       if (!baseSeen) {
         loader.add(base, MadeEntries.base(base), 0);
@@ -108,14 +110,31 @@ final class ImportPass {
         progress.accept(
             "read %,d entries; linking groups and building indexes".formatted(entries.sum()));
       }
-      List<String> made = new ArrayList<>();
       if (!layout.hasOwnRules()) {
+        if (settings.ldif() != null) {
+          schema.current().types().forEach(rules::defined);
+        }
         made.addAll(rules.writeTo(loader, configNames));
         made.addAll(
             policies.writeTo(loader, configNames, settings.strictness().minPasswordLength()));
       }
       return report(loader.finish(schema.current()), made);
     }
+  }
+
+  /** Returns a warning for each that the operator has accepted. */
+  private List<String> checkAccessLines() throws IOException {
+    String problem = ": OpenLDAP's access lines hide something here, and are not carried over. ";
+    List<String> places = definitions.access().hiding(base);
+    if (!places.isEmpty() && !settings.strictness().acceptOpenAccess()) {
+      throw new IOException(
+          String.join("; ", places)
+              + problem
+              + "Pass --accept-open-access to import all the same, and add read rules before users connect");
+    }
+    return places.stream()
+        .map(place -> "WARNING: " + place + problem + "Add a read rule before users connect")
+        .toList();
   }
 
   private void checkAccess() throws IOException {

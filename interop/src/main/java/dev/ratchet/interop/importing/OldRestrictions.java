@@ -11,7 +11,6 @@ import dev.ratchet.interop.foreign.OldAci;
 import dev.ratchet.interop.foreign.OldBars;
 import dev.ratchet.interop.foreign.OldEntry;
 import dev.ratchet.interop.foreign.OldPolicies;
-import dev.ratchet.interop.foreign.OldPolicies.Kind;
 import dev.ratchet.interop.ldif.Findings;
 import dev.ratchet.interop.ldif.LdifRecord;
 import dev.ratchet.schema.Attr;
@@ -41,6 +40,7 @@ final class OldRestrictions {
           pwdMaxIdle pwdMaxLength pwdSafeModify pwdMinDelay pwdGraceExpiry pwdCheckModule
           pwdUseCheckModule accountInactivityLimit krbPwdMinDiffChars pwdProperties
           passwordMinCategories passwordMinDigits passwordMinUppers passwordMinSpecials
+          msDS-PasswordComplexityEnabled
           """
               .split("\\s+", 0));
 
@@ -123,8 +123,12 @@ final class OldRestrictions {
     if (entry.isTrue("isDeleted") || entry.isTrue("isRecycled")) {
       return false;
     }
-    if (OldPolicies.kindOf(entry) instanceof Kind kind) {
-      checkKnown(entry, kind);
+    if (policies.lacks(entry)) {
+      throw new ImportPass.WrongLayout(
+          entry.line(),
+          "this policy or role may bar accounts that came before it, which a pipe cannot give again; import from a file");
+    } else if (OldPolicies.kindOf(entry) != null) {
+      reportUnmatched(entry);
     }
     AccountState state = new AccountState(entry, attributes, findings, clock);
     new OldBars(entry, policies, state).translate();
@@ -162,12 +166,7 @@ final class OldRestrictions {
     });
   }
 
-  private void checkKnown(OldEntry policy, Kind kind) throws ImportPass.WrongLayout {
-    if (!layout.policies().all(kind).containsKey(policy.dn())) {
-      throw new ImportPass.WrongLayout(
-          policy.line(),
-          "this policy or role may bar accounts that came before it, which a pipe cannot give again; import from a file");
-    }
+  private void reportUnmatched(OldEntry policy) {
     for (String setting : UNMATCHED_SETTINGS) {
       if (policy.has(setting)
           && Stream.of("0", "FALSE", "off").noneMatch(off -> policy.has(setting, off))) {

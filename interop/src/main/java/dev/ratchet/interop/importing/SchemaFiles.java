@@ -3,6 +3,7 @@ package dev.ratchet.interop.importing;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.schema.AttributeTypeDefinition;
 import com.unboundid.ldap.sdk.schema.ObjectClassDefinition;
+import dev.ratchet.interop.foreign.OldAccessLines;
 import dev.ratchet.interop.importing.SchemaDirectives.Directive;
 import dev.ratchet.interop.ldif.BlockReader;
 import dev.ratchet.interop.ldif.FileStart;
@@ -52,6 +53,7 @@ public final class SchemaFiles {
   private record Given(String text, String place, boolean partial) {}
 
   private final DefinitionText texts = new DefinitionText();
+  private final OldAccessLines access = new OldAccessLines();
   private final BuiltInRepeats repeats = new BuiltInRepeats();
 
   // By their first names in lower case, since a later definition replaces an earlier one.
@@ -96,6 +98,11 @@ public final class SchemaFiles {
       }
     }
     return schema;
+  }
+
+  /** Those of a file that holds all of OpenLDAP's cn=config. */
+  OldAccessLines access() {
+    return access;
   }
 
   /** Call it after {@link #addTo}. */
@@ -163,6 +170,7 @@ public final class SchemaFiles {
     if (LDIF_START.matcher(text).find()) {
       LdifParser parser = new LdifParser(new BlockReader.Block(bytes, bytes.length, 1));
       for (LdifRecord record = parser.next(); record != null; record = parser.next()) {
+        access.offer(file, record);
         isSchema |= readRecord(file, record) || record.dn().equals(Schema.ENTRY);
       }
     } else {

@@ -1,6 +1,8 @@
 package dev.ratchet.interop.ldif;
 
+import dev.ratchet.directory.recycle.RetiredNumbers.Retired;
 import dev.ratchet.interop.ldif.LdifRecord.Field;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -17,6 +19,7 @@ public final class SearchRemarks {
 
   private final Findings findings;
   private final ExportMarks marks = new ExportMarks();
+  private final ExportedNumbers numbers = new ExportedNumbers();
   private long lastPageLine;
   private boolean cookiePending;
   private long lastHeaderLine;
@@ -49,6 +52,7 @@ public final class SearchRemarks {
       header(line);
     } else {
       marks.addComment(line, text);
+      numbers.addComment(text);
     }
   }
 
@@ -93,5 +97,9 @@ public final class SearchRemarks {
           lastHeaderLine,
           "this ldapsearch output does not end with a result, so entries may be missing");
     }
+  }
+
+  public List<Retired> retiredNumbers() {
+    return numbers.all();
   }
 }

@@ -114,7 +114,10 @@ public final class OpenLdapForms {
     for (Attribute attribute : attributes) {
       Attr attr = attribute.attr();
       AttributeType type = attr.type();
-      if (!type.equals(Types.NS_ACCOUNT_LOCK) && !isOwn(type) && hasKnownOptions(attr)) {
+      if (!type.equals(Types.NS_ACCOUNT_LOCK)
+          && !isOwn(type)
+          && !isStrayView(type, entry)
+          && hasKnownOptions(attr)) {
         List<byte[]> values = forms.computeIfAbsent(encoded(attr), _ -> new ArrayList<>());
         attribute.values().forEach(value -> forms(type, value, schema).forEach(values::add));
       }
@@ -165,6 +168,18 @@ public final class OpenLdapForms {
 
   static boolean isOwn(AttributeType type) {
     return type.id() >= 0 && type.key().startsWith(OWN_PREFIX);
+  }
+
+  /**
+   * A tool for Active Directory may write these to any entry. A consumer has their definitions only
+   * if it takes that server's classes.
+   */
+  private static boolean isStrayView(AttributeType type, Entry entry) {
+    return type.supplied()
+        && type.view() != null
+        && entry.values(Types.OBJECT_CLASS.attr()).stream()
+            .flatMap(name -> Stream.ofNullable(entry.schema().objectClass(new String(name, UTF_8))))
+            .allMatch(each -> Schema.standard().objectClass(each.name()) != null);
   }
 
   private static boolean hasKnownOptions(Attr attr) {

@@ -73,6 +73,57 @@ class CarriedOverTest {
   }
 
   @Test
+  void openLdapsIdleLimitBarsOnlyIfItRecordedSignIns() throws IOException {
+    String policy =
+        "cn=default,dc=x|objectClass: pwdPolicy|pwdAttribute: userPassword|pwdLockout: TRUE|pwdMaxIdle: 60|entryCSN: 1|structuralObjectClass: device";
+    String idle =
+        "uid=a,dc=x|objectClass: account|pwdChangedTime: 20200101000000Z||"
+            + Imports.devices(10_000);
+
+    assertThat(imported(policy, idle)).doesNotContain("pwdAccountLockedTime");
+    assertThat(
+            entry(
+                imported(
+                    policy,
+                    idle,
+                    "uid=b,dc=x|objectClass: account|pwdLastSuccess: 29990101000000Z"),
+                "uid=a,dc=x"))
+        .anyMatch(line -> line.startsWith("pwdAccountLockedTime"));
+  }
+
+  @Test
+  void aFineGrainedPolicyComesBeforeTheDomains() throws IOException {
+    String user = ",dc=x|objectClass: user|userAccountControl: 512|pwdLastSet: 132000000000000000";
+    String group = ",dc=x|objectClass: group|groupType: -2147483646";
+    String policy = ",dc=x|objectClass: msDS-PasswordSettings|msDS-PasswordSettingsPrecedence: ";
+    String ldif =
+        imported(
+            "dc=x|objectClass: domain|maxPwdAge: -36288000000000",
+            "cn=lasting"
+                + policy
+                + "1|msDS-PSOAppliesTo: cn=services,dc=x|msDS-MaximumPasswordAge: -9223372036854775808",
+            "cn=brief"
+                + policy
+                + "2|msDS-PSOAppliesTo: cn=inner,dc=x|msDS-PSOAppliesTo: cn=named,dc=x|msDS-MaximumPasswordAge: -600000000|msDS-MinimumPasswordLength: 20",
+            "cn=nested" + user + "|memberOf: cn=inner,dc=x",
+            "cn=primary" + user + "|primaryGroupID: 1105",
+            "cn=named" + user + "|memberOf: cn=services,dc=x",
+            "cn=plain" + user + "||" + Imports.devices(10_000),
+            "cn=inner" + group + "|memberOf: cn=services,dc=x",
+            "cn=services" + group + "|objectSid: S-1-5-21-1-2-3-1105");
+
+    assertThat(policyFrom(ldif, "cn=lasting"))
+        .contains("pwdMaxAge: 0")
+        .filteredOn(line -> line.startsWith("member"))
+        .containsExactly("member: cn=nested,dc=x", "member: cn=primary,dc=x");
+    assertThat(policyFrom(ldif, "cn=brief")).contains("pwdMinLength: 20", "member: cn=named,dc=x");
+    assertThat(Stream.of("nested", "primary", "named", "plain"))
+        .filteredOn(
+            name -> entry(ldif, "cn=" + name + ",dc=x").toString().contains("pwdAccountLockedTime"))
+        .containsExactly("named", "plain");
+  }
+
+  @Test
   void activeDirectorysPolicySparesComputers() throws IOException {
     String ldif =
         imported(

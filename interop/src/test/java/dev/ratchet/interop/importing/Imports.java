@@ -21,6 +21,7 @@ final class Imports {
   static final String BASE = "dn: dc=x\nobjectClass: domain\ndc: x\n\n";
 
   final List<String> report = new ArrayList<>();
+  List<Path> schemaFiles = List.of();
   Strictness strictness = Strictness.NONE;
   private final Path dir;
   private int count;
@@ -34,7 +35,7 @@ final class Imports {
     Path store = dir.resolve("store" + count++);
     Importer.run(
         new ImportSettings(
-            store, file, List.of(), null, "{ARGON2}new".getBytes(UTF_8), strictness, 3),
+            store, file, schemaFiles, null, "{ARGON2}new".getBytes(UTF_8), strictness, 3),
         report::add);
     try (Directory directory = Directory.open(store, StoreSettings.forMemory(32 << 20))) {
       ByteArrayOutputStream out = new ByteArrayOutputStream();

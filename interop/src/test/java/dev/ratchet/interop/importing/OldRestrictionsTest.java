@@ -316,7 +316,11 @@ class OldRestrictionsTest {
                 aci: (targetattr="*")(version 3.0; acl "e"; deny (all) userdn != "ldap:///all";)
                 """);
     assertThat(rule(ldif, "imported-aci-7"))
-        .containsExactly("member: ou=hr,dc=x", "ratchetAudience: self", "ratchetScope: ou=hr,dc=x");
+        .containsExactly(
+            "member: ou=hr,dc=x",
+            "ratchetAudience: nobody-else",
+            "ratchetAudience: self",
+            "ratchetScope: ou=hr,dc=x");
     assertThat(rule(ldif, "imported-aci-8"))
         .containsExactly(
             "ratchetAttribute: homePhone", "ratchetAudience: self", "ratchetScope: ou=hr,dc=x");

@@ -25,6 +25,10 @@ public final class DeleteLimit {
     listed = entries;
   }
 
+  boolean isGiven() {
+    return given != null;
+  }
+
   long most() {
     return given != null ? given : Math.clamp(listed / 4, FEW, MANY);
   }

@@ -3,11 +3,13 @@ package dev.ratchet.reconcile.follow;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.interop.foreign.OldPolicies;
 import dev.ratchet.interop.importing.LiveImport;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.reconcile.api.DynamicGroups;
 import dev.ratchet.reconcile.api.Following;
+import dev.ratchet.reconcile.api.Following.Handling;
 import dev.ratchet.reconcile.api.Following.Referrer;
 import dev.ratchet.reconcile.api.Following.Result;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
@@ -43,6 +45,7 @@ public final class Follower {
   private static final Duration LIFETIME = Duration.ofDays(1);
 
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(5);
+  private static final Duration ASK_PAUSE = Duration.ofSeconds(2);
 
   /**
    * The old server's refint overlay edits values a little after a rename, and tells no consumer.
@@ -56,6 +59,8 @@ public final class Follower {
     NOTHING,
     /** The old server has said that it exists, so it is hidden until news of its delete comes. */
     HIDDEN,
+    /** The cluster has it, and nothing says that the old server has deleted it. */
+    SURPLUS,
     DELETED
   }
 
@@ -103,20 +108,42 @@ public final class Follower {
   private boolean groupsMayDiffer;
   private long groupsReadAt = System.nanoTime();
 
-  public Follower(Destination cluster, OldEntries old, DeleteLimit deletes, Dn base, boolean again)
+  private final FollowedReadRules readRules;
+  private final List<String> namesakes;
+  private Following.Position askedUntil;
+  private long askedAt = System.nanoTime() - ASK_PAUSE.toNanos();
+
+  public Follower(
+      Destination cluster,
+      OldEntries old,
+      DeleteLimit deletes,
+      Dn base,
+      boolean again,
+      boolean acceptOpenAccess)
       throws IOException, LDAPException {
     followsAMove = again;
     this.cluster = cluster;
     this.old = old;
     this.deletes = deletes;
-    policies = old.matching(LiveImport.POLICIES);
-    rules = new LiveImport(base, List.copyOf(policies.values()));
+    Following.Changes start = cluster.changesSince(Following.Position.NONE);
+    askedUntil = start.until();
+    namesakes = start.namesakes();
+    readRules = new FollowedReadRules(cluster, acceptOpenAccess);
+    policies = old.policies();
+    List<SearchResultEntry> deciding = new ArrayList<>(policies.values());
+    if (deciding.stream().anyMatch(policy -> policy.hasAttribute("pwdMaxIdle"))) {
+      deciding.addAll(old.someWith(OldPolicies.LAST_SUCCESS));
+    }
+    rules = new LiveImport(base, deciding, namesakes);
     passwordPolicies = new FollowedPolicies(rules);
   }
 
   public void listed(UUID uuid, SearchResultEntry entry) throws IOException, LDAPException {
     listed.add(hash(uuid));
-    pass(new Doubt(uuid, entry.getDN(), Absence.HIDDEN), entry, false);
+    pass(
+        new Doubt(uuid, entry.getDN(), Absence.HIDDEN),
+        entry,
+        new Handling(false, false, old.showsNoPassword(entry)));
   }
 
   public void changed(UUID uuid, String dn) {
@@ -156,6 +183,9 @@ public final class Follower {
       }
     }
     confirm(unlisted, gone);
+    if (gone.size() <= deletes.most()) {
+      keepHidden(gone);
+    }
     if (gone.size() > deletes.most() || !deletes.admit(gone)) {
       listingLacksTooMany = true;
       return;
@@ -163,6 +193,16 @@ public final class Follower {
     for (UUID uuid : gone.reversed()) {
       delete(new Doubt(uuid, "", Absence.DELETED), false);
     }
+  }
+
+  private void keepHidden(List<UUID> gone) throws IOException, LDAPException {
+    for (UUID uuid : gone) {
+      if (cluster.nameOf(uuid) instanceof String dn
+          && (old.hides(dn) || (!deletes.isGiven() && old.lacksTombstone(uuid)))) {
+        missing.put(uuid, new Doubt(uuid, dn, Absence.SURPLUS));
+      }
+    }
+    gone.removeIf(missing::containsKey);
   }
 
   private void confirm(List<UUID> unlisted, List<UUID> gone) throws LDAPException {
@@ -189,6 +229,9 @@ public final class Follower {
       groupsMayDiffer = false;
       groupsReadAt = System.nanoTime();
     }
+    if (System.nanoTime() - askedAt >= ASK_PAUSE.toNanos()) {
+      doubtWhatTheClusterChanged();
+    }
     int known = refused.size();
     readDoubts();
     boolean retries = refused.size() > known || System.nanoTime() - retryAt > 0;
@@ -202,6 +245,7 @@ public final class Follower {
       }
       retryAt = System.nanoTime() + RETRY_PAUSE.toNanos();
     }
+    readRules.sendIfChanged(retries);
     // An outdated listing may have skipped accounts, and so may one by an account that lacks
     // rights.
     if (!outdated && !listingLacksTooMany) {
@@ -236,7 +280,35 @@ public final class Follower {
   }
 
   private void doubt(Doubt doubt) {
-    doubts.putIfAbsent(doubt.uuid, doubt);
+    doubts.merge(doubt.uuid, doubt, (held, next) -> held.absence == Absence.SURPLUS ? next : held);
+  }
+
+  /** No news names these. Those that are refused or missing are looked at again anyway. */
+  private void doubtWhatTheClusterChanged() throws IOException {
+    askedAt = System.nanoTime();
+    Following.Changes changes = cluster.changesSince(askedUntil);
+    askedUntil = changes.until();
+    outdated |= !changes.whole() || !changes.namesakes().equals(namesakes);
+    List<Doubt> found = new ArrayList<>();
+    changes
+        .written()
+        .forEach(
+            each -> found.add(new Doubt(UUID.fromString(each.uuid()), each.dn(), Absence.SURPLUS)));
+    changes
+        .others()
+        .forEach(uuid -> found.add(new Doubt(UUID.fromString(uuid), "", Absence.NOTHING)));
+    for (Doubt doubt : found) {
+      missing.computeIfPresent(
+          doubt.uuid, (_, held) -> held.absence == Absence.SURPLUS ? null : held);
+      if (!refused.containsKey(doubt.uuid) && !missing.containsKey(doubt.uuid)) {
+        doubts.putIfAbsent(doubt.uuid, doubt);
+      }
+    }
+  }
+
+  /** The earlier of that moment and the one up to which the cluster's own changes are undone. */
+  public long settledAtNanos(long heardAtNanos) {
+    return askedAt - heardAtNanos < 0 ? askedAt : heardAtNanos;
   }
 
   private void readDoubts() throws IOException, LDAPException {
@@ -262,7 +334,8 @@ public final class Follower {
         if (!wasListed(doubt.uuid)) {
           added.add(doubt.uuid);
         }
-        pass(doubt, entry, aside);
+        boolean unseen = old.showsNoPassword(entry) && !old.provesNoPassword(entry);
+        pass(doubt, entry, new Handling(aside, doubt.absence == Absence.SURPLUS, unseen));
       }
     } else if (doubt.absence == Absence.DELETED && deletes.hasAdmitted(doubt.uuid)) {
       delete(doubt, aside);
@@ -304,11 +377,11 @@ public final class Follower {
     deleteMissing();
   }
 
-  private void pass(Doubt doubt, SearchResultEntry entry, boolean aside)
+  private void pass(Doubt doubt, SearchResultEntry entry, Handling handling)
       throws IOException, LDAPException {
     if (policies.get(doubt.uuid) instanceof SearchResultEntry known
         ? !versionOf(known).equals(versionOf(entry))
-        : LiveImport.POLICIES.matchesEntry(entry)) {
+        : rules.isNewPolicy(entry)) {
       outdated = true;
       return;
     } else if (old.isLostAndFound(entry)) {
@@ -318,7 +391,7 @@ public final class Follower {
         rules.read(isDynamic(entry) ? old.expanded(entry) : old.withAllRanges(entry));
     String parent = old.parentUuid(entry);
     if (attributes == null) {
-      delete(doubt, aside);
+      delete(doubt, handling.aside());
     } else if (parent == null) {
       outdated = true;
     } else {
@@ -327,6 +400,7 @@ public final class Follower {
         readAfter(rules.timeToExpiry(), named);
       }
       passwordPolicies.note(doubt.uuid, entry);
+      readRules.note(doubt.uuid, entry);
       if (refused.remove(doubt.uuid) != null) {
         passwordPolicies.noteRetry(doubt.uuid);
       }
@@ -336,10 +410,10 @@ public final class Follower {
       aboveValues.note(attributes);
       EntryCopy place = new EntryCopy(doubt.uuid.toString(), entry.getDN(), parent, List.of());
       List<EntryCopy> parts = FollowedCopies.of(doubt.uuid, entry.getDN(), parent, attributes);
-      for (EntryCopy copy : aside ? parts.subList(0, 1) : parts) {
+      for (EntryCopy copy : handling.aside() ? parts.subList(0, 1) : parts) {
         cluster.send(
             copy,
-            aside,
+            handling,
             result -> {
               aboveValues.noteAsText(result.namesAsText());
               outdated |= result.movedSubtree() || aboveValues.containsAny(result.formerNames());
@@ -369,11 +443,12 @@ public final class Follower {
     missing.remove(doubt.uuid);
     dynamicGroups.remove(doubt.uuid);
     passwordPolicies.note(doubt.uuid, null);
+    readRules.forget(doubt.uuid);
     refused.remove(doubt.uuid);
     EntryCopy deletion = FollowedCopies.deletion(doubt.uuid);
     cluster.send(
         deletion,
-        aside,
+        new Handling(aside, false, false),
         result -> {
           if (aboveValues.containsAny(result.formerNames())) {
             lastSecond = Math.min(lastSecond, secondsRun() + LOOKS_AGAIN.getFirst().toSeconds());
@@ -420,6 +495,12 @@ public final class Follower {
       return "The old server lacks entries of the cluster's, or hides them from this account. None is deleted, since that would make over %s in a day. If they are really gone, give --max-deletes."
           .formatted(Wording.count(deletes.most(), "delete", "deletes"));
     }
+    List<Doubt> surplus = missing(Absence.SURPLUS);
+    if (!surplus.isEmpty()) {
+      return Wording.safe(
+          "The old server does not show %s to this account. If it is gone there, delete it here."
+              .formatted(surplus.getFirst().lastDn));
+    }
     return missing.isEmpty()
         ? cluster.doubt()
         : "The old server has changed %s that this account cannot read."
@@ -430,7 +511,7 @@ public final class Follower {
   public List<String> problems() {
     return Stream.concat(
             refused.values().stream().map(each -> each.result.outcome()),
-            passwordPolicies.problems().stream())
+            Stream.of(passwordPolicies.problems(), readRules.problems()).flatMap(List::stream))
         .map(outcome -> Wording.safe(outcome.dn() + ": " + outcome.problem()))
         .toList();
   }

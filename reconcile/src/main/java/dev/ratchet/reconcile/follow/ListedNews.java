@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 /** Gets by plain searches what a server without content synchronization does not send. */
 final class ListedNews {
   private static final int PAGE_ENTRIES = 500;
-  private static final Control SHOW_DELETED = new Control("1.2.840.113556.1.4.417");
+  static final Control SHOW_DELETED = new Control("1.2.840.113556.1.4.417");
 
   private final LDAPConnection connection;
   private final String base;
@@ -57,7 +57,8 @@ final class ListedNews {
   }
 
   private void everything(BiConsumer<UUID, SearchResultEntry> found) throws LDAPException {
-    search(new SearchRequest(base, SearchScope.SUB, "(objectClass=*)", "*", "+"), found);
+    search(
+        new SearchRequest(base, SearchScope.SUB, "(objectClass=*)", OldEntries.EVERYTHING), found);
   }
 
   /** Names each entry of Active Directory that has changed since the last poll began. */

@@ -15,6 +15,7 @@ import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.reconcile.api.Following.Handling;
 import dev.ratchet.reconcile.api.Following.Referrer;
 import dev.ratchet.reconcile.api.Following.Result;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
@@ -82,8 +83,7 @@ final class MirroredEntry {
     copy.allowComputedValues();
   }
 
-  /** With {@code aside} it only gives up its name, for which another entry waits. */
-  Result apply(DeletedCopies deleted, boolean aside) {
+  Result apply(DeletedCopies deleted, Handling handling) {
     Entry live =
         copy.dn.equals(directory.base()) ? directory.get(EntryId.BASE) : directory.get(copy.uuid);
     Dn administrator = Dn.of(writes.caller().dn());
@@ -91,7 +91,7 @@ final class MirroredEntry {
     try {
       if (copy.dn.equals(administrator) || (live != null && live.dn().equals(administrator))) {
         return result(name, "", false);
-      } else if (aside && live != null) {
+      } else if (handling.aside() && live != null) {
         rename(
             live,
             live.dn().parent().child(MovePlanner.spareName(live.dn().rdn(), live.uuid())),
@@ -100,9 +100,9 @@ final class MirroredEntry {
       } else if (given.attributes().isEmpty()) {
         delete(live);
       } else if (live == null) {
-        add(deleted);
+        add(deleted, handling);
       } else {
-        amend(live);
+        amend(live, handling);
       }
       return result(name, copy.remarks(), false);
     } catch (LDAPException refused) {
@@ -143,7 +143,7 @@ final class MirroredEntry {
   }
 
   /** An entry that is in the bin keeps its objectSid. */
-  private void add(DeletedCopies deleted) throws LDAPException {
+  private void add(DeletedCopies deleted, Handling handling) throws LDAPException {
     Map<Long, Dn> parent = requireParent();
     if (deleted.kept(given) instanceof RecycleBin.Item kept && deleted.canUndelete(kept)) {
       WriteResult result =
@@ -152,7 +152,7 @@ final class MirroredEntry {
       if (result.saved() && directory.get(kept.id()) instanceof Entry back) {
         done.add("undeleted");
         referrers.addAll(referrersOf(back));
-        amend(back);
+        amend(back, handling);
         return;
       }
     }
@@ -173,13 +173,8 @@ final class MirroredEntry {
     throw new LDAPException(ResultCode.NO_SUCH_OBJECT, "its parent has not been copied");
   }
 
-  /** The old server knows of no sign-in here, so its copy would make a spent code work again. */
-  private static boolean recordsSignIns(Attr attr) {
-    return attr.type().equals(Types.CODE_USE) || attr.type().equals(Types.LAST_SIGN_IN);
-  }
-
   /** A lock or a new password must arrive even while the entry's new name or a value is refused. */
-  private void amend(Entry live) throws LDAPException {
+  private void amend(Entry live, Handling handling) throws LDAPException {
     Entry now = live;
     List<LDAPException> refusals = new ArrayList<>(0);
     try {
@@ -194,13 +189,21 @@ final class MirroredEntry {
     Rdn rdn = now.dn().rdn();
     copy.hashPasswords(now.values(Types.USER_PASSWORD.attr()));
     List<Mod> mods =
+        copy.differences(
+            now,
+            attr ->
+                !SignInRecords.alwaysStays(attr)
+                    && (rdn.equals(copy.dn.rdn()) || !copy.names(attr, rdn)));
+    mods =
         UnreadablePasswords.spare(
-            copy.differences(
-                now,
-                attr ->
-                    !recordsSignIns(attr) && (rdn.equals(copy.dn.rdn()) || !copy.names(attr, rdn))),
-            copy,
-            directory.schema());
+            handling.rechecked() ? SignInRecords.spare(mods, now) : mods, copy, now);
+    if (handling.passwordUnseen() && now.has(Types.USER_PASSWORD.attr())) {
+      mods = UnreadablePasswords.withoutPassword(mods);
+      refusals.add(
+          new LDAPException(
+              ResultCode.INSUFFICIENT_ACCESS_RIGHTS,
+              "the old server does not show this account whether it has a userPassword"));
+    }
     if (!mods.isEmpty()) {
       refusals.addAll(modify(now, mods));
     }

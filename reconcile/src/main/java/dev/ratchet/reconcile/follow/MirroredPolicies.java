@@ -9,20 +9,16 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.Members;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.write.FirstUse;
 import dev.ratchet.interop.foreign.CarriedPolicy;
 import dev.ratchet.interop.foreign.ImportedReadRules;
 import dev.ratchet.reconcile.api.Following;
 import dev.ratchet.reconcile.api.Undo.CopiedValues;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
-import dev.ratchet.reconcile.api.Undo.EntryOutcome;
 import dev.ratchet.reconcile.plan.Policy;
 import dev.ratchet.reconcile.plan.ValuePlan;
 import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.reconcile.write.OperatorWrites;
-import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -213,16 +209,7 @@ public final class MirroredPolicies {
   }
 
   private boolean save(ValuePlan.Write write) {
-    WriteResult result =
-        writes.reproduce(write.update(), WriteOptions.ifStillNamed(write.names()), "follow");
-    String dn = write.update().dn().toString();
-    EntryOutcome outcome =
-        result.saved()
-            ? new EntryOutcome(dn, "written", "")
-            : new EntryOutcome(dn, "", Undeletes.explain(result));
-    results.add(
-        new Following.Result(
-            outcome, false, List.of(), List.of(), List.of(), false, result.isUnsure()));
-    return result.saved();
+    results.add(Mirror.saveSetting(writes, write.update(), write.names()));
+    return results.getLast().outcome().problem().isEmpty();
   }
 }

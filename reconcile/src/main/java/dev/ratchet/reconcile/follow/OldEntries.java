@@ -13,13 +13,16 @@ import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.controls.ManageDsaITRequestControl;
 import com.unboundid.ldap.sdk.controls.RFC3672SubentriesRequestControl;
+import dev.ratchet.interop.importing.LiveImport;
 import dev.ratchet.interop.ldif.RangedValues;
 import dev.ratchet.security.signin.OldDirectory;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the followed server's entries as they are now. */
 public final class OldEntries {
 
-  private static final String[] EVERYTHING = {"*", "+"};
+  static final String[] EVERYTHING = {"*", "+", UnreadablePasswords.KEY_VERSION};
   private static final String PASSWORD = "userPassword";
 
   private final LDAPConnection connection;
@@ -48,26 +51,29 @@ public final class OldEntries {
 
   /** Whether the account can read the password of any entry that {@code counts}. */
   public boolean findPassword(Predicate<String> counts) throws LDAPException {
-    SearchRequest request =
-        new SearchRequest(base.toString(), SearchScope.SUB, Filter.present(PASSWORD), PASSWORD);
-    request.setSizeLimit(2);
-    List<SearchResultEntry> found;
-    try {
-      found = connection.search(request).getSearchEntries();
-    } catch (LDAPSearchException e) {
-      if (!e.getResultCode().equals(ResultCode.SIZE_LIMIT_EXCEEDED)) {
-        throw e;
-      }
-      found = e.getSearchEntries();
-    }
     passwordHolder =
-        found.stream()
+        someWith(PASSWORD).stream()
             .filter(entry -> entry.hasAttribute(PASSWORD))
             .map(Entry::getDN)
             .filter(counts)
             .findAny()
             .orElse(null);
     return passwordHolder != null;
+  }
+
+  /** Up to two entries that have the attribute, with nothing else. */
+  List<SearchResultEntry> someWith(String attribute) throws LDAPException {
+    SearchRequest request =
+        new SearchRequest(base.toString(), SearchScope.SUB, Filter.present(attribute), attribute);
+    request.setSizeLimit(2);
+    try {
+      return connection.search(request).getSearchEntries();
+    } catch (LDAPSearchException e) {
+      if (!e.getResultCode().equals(ResultCode.SIZE_LIMIT_EXCEEDED)) {
+        throw e;
+      }
+      return e.getSearchEntries();
+    }
   }
 
   /** Whether the entry shows no password, and the one that was found no longer shows either. */
@@ -78,10 +84,42 @@ public final class OldEntries {
             && holder.hasAttribute(PASSWORD));
   }
 
+  /** Whether it shows none, on a server that shows passwords. */
+  boolean showsNoPassword(SearchResultEntry entry) {
+    return product != Product.ACTIVE_DIRECTORY && !entry.hasAttribute(PASSWORD);
+  }
+
+  /** A filter on an attribute that is hidden from the account matches nothing, even if negated. */
+  boolean provesNoPassword(SearchResultEntry entry) throws LDAPException {
+    Filter none = Filter.not(Filter.present(PASSWORD));
+    return connection.searchForEntry(
+            asStored(new SearchRequest(entry.getDN(), SearchScope.BASE, none, "1.1")))
+        != null;
+  }
+
   /** An export has the subentries (RFC 3672) too, which only a search of their own finds. */
   Map<UUID, SearchResultEntry> matching(Filter filter) throws LDAPException {
     Map<UUID, SearchResultEntry> found = search(filter, false);
     found.putAll(search(filter, true));
+    return found;
+  }
+
+  /** The entries that decide about others, with the groups that a domain's policies apply to. */
+  Map<UUID, SearchResultEntry> policies() throws LDAPException {
+    Map<UUID, SearchResultEntry> found = matching(LiveImport.POLICIES);
+    Queue<Filter> groups = new ArrayDeque<>();
+    if (product == Product.ACTIVE_DIRECTORY) {
+      groups.add(Filter.present("msDS-PSOApplied"));
+    }
+    while (!groups.isEmpty()) {
+      for (var group :
+          search(Filter.and(Filter.equals("objectClass", "group"), groups.remove()), false)
+              .entrySet()) {
+        if (found.putIfAbsent(group.getKey(), group.getValue()) == null) {
+          groups.add(Filter.equals("memberOf", group.getValue().getDN()));
+        }
+      }
+    }
     return found;
   }
 
@@ -115,6 +153,9 @@ public final class OldEntries {
   /** The entry with all its values. Active Directory sends only the first range of many. */
   Entry withAllRanges(SearchResultEntry entry) throws LDAPException {
     Entry whole = entry.duplicate();
+    if (product == Product.ACTIVE_DIRECTORY && !UnreadablePasswords.needsKeyVersion(entry)) {
+      whole.removeAttribute(UnreadablePasswords.KEY_VERSION);
+    }
     for (Attribute first : entry.getAttributes()) {
       for (String next = RangedValues.next(first.getName()); next != null; ) {
         SearchResultEntry more = named(entry.getDN(), next);
@@ -149,6 +190,36 @@ public final class OldEntries {
   private @Nullable SearchResultEntry named(String dn, String... attributes) throws LDAPException {
     return connection.searchForEntry(
         asStored(new SearchRequest(dn, SearchScope.BASE, "(objectClass=*)", attributes)));
+  }
+
+  /**
+   * Whether an entry has the name and is hidden from the account. Of a name that no entry has,
+   * OpenLDAP and 389 Directory Server say how much they have matched.
+   */
+  boolean hides(String dn) throws LDAPException {
+    try {
+      return product != Product.ACTIVE_DIRECTORY
+          && connection
+                  .search(
+                      asStored(new SearchRequest(dn, SearchScope.BASE, "(objectClass=*)", "1.1")))
+                  .getEntryCount()
+              == 0;
+    } catch (LDAPSearchException e) {
+      if (e.getResultCode().equals(ResultCode.NO_SUCH_OBJECT)) {
+        return e.getMatchedDN() == null;
+      } else if (e.getResultCode().equals(ResultCode.INSUFFICIENT_ACCESS_RIGHTS)) {
+        return true;
+      }
+      throw e;
+    }
+  }
+
+  /** Active Directory keeps one for months after each delete. */
+  boolean lacksTombstone(UUID uuid) throws LDAPException {
+    SearchRequest request =
+        new SearchRequest(base.toString(), SearchScope.SUB, product.finding(uuid), "1.1");
+    request.addControl(ListedNews.SHOW_DELETED);
+    return product == Product.ACTIVE_DIRECTORY && connection.search(request).getEntryCount() == 0;
   }
 
   /** Those of them that exist. */

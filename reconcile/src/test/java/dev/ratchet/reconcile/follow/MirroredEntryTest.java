@@ -45,7 +45,7 @@ class MirroredEntryTest {
       EntryCopy copy = new EntryCopy(store.entry(ANN).uuid().toString(), ANN, "", values);
 
       new Mirror(store.directory, new OperatorWrites(security, admin, () -> {}))
-          .apply(new Copies("", List.of(), List.of(copy)));
+          .apply(new Copies("", List.of(), List.of(copy), List.of(), List.of()));
 
       assertThat(store.entry(ANN).values(Types.PWD_ACCOUNT_LOCKED_TIME.attr())).hasSize(1);
       assertThat(store.entry(ANN).values(Types.LOCKOUT_END.attr())).hasSize(1);
@@ -68,7 +68,7 @@ class MirroredEntryTest {
           WritableStore.modify(ANN, "add: title|title: only here"));
 
       new Mirror(store.directory, new OperatorWrites(security, security.operator(), () -> {}))
-          .apply(new Copies("", List.of(), List.of(copy)));
+          .apply(new Copies("", List.of(), List.of(copy), List.of(), List.of()));
 
       assertThat(store.values(ANN, "title")).isEmpty();
       assertThat(store.values(ANN, "ratchetCodeUse")).hasSize(1);
@@ -92,7 +92,7 @@ class MirroredEntryTest {
       EntryCopy copy = new EntryCopy(store.entry(ANN).uuid().toString(), ANN, "", values);
 
       new Mirror(store.directory, new OperatorWrites(security, security.operator(), () -> {}))
-          .apply(new Copies("", List.of(), List.of(copy)));
+          .apply(new Copies("", List.of(), List.of(copy), List.of(), List.of()));
 
       assertThat(store.entry(ANN).version("sambaNTPassword"))
           .isPositive()
@@ -123,7 +123,7 @@ class MirroredEntryTest {
 
       Caller admin = security.bind(ADMIN, "pw".getBytes(UTF_8), "127.0.0.1").join().caller();
       new Mirror(store.directory, new OperatorWrites(security, admin, () -> {}))
-          .apply(new Copies("", List.of(), List.of(copy)));
+          .apply(new Copies("", List.of(), List.of(copy), List.of(), List.of()));
 
       assertThat(store.values(ANN, "seeAlso")).containsExactly("badge=a,o=h");
     }
@@ -151,8 +151,8 @@ class MirroredEntryTest {
       Mirror mirror = new Mirror(store.directory, new OperatorWrites(security, admin, slow));
       EntryCopy deletion = new EntryCopy(store.entry(ANN).uuid().toString(), "", "", List.of());
       var results =
-          CompletableFuture.supplyAsync(
-              () -> mirror.apply(new Copies("", List.of(), List.of(deletion))));
+          CompletableFuture.supplyAsync(() ->
+              mirror.apply(new Copies("", List.of(), List.of(deletion), List.of(), List.of())));
       resolved.join();
       store.save(rename(ANN, "uid=wed", null), person(ANN));
       replaced.complete(null);

@@ -90,6 +90,18 @@ public final class Configuration {
     return current().entries.policies.idleCountsFrom(account);
   }
 
+  /** The ratchetIdleSince that an export must add to an entry, since it carries no versions. */
+  public List<byte[]> impliedIdleStart(Entry entry) {
+    return entry.isWithin(EntryId.CONFIG)
+            && IdleLimit.isOn(entry)
+            && !entry.has(Types.IDLE_SINCE.attr())
+        ? Account.timestamp(
+                Types.IDLE_SINCE,
+                IdleLimit.since(entry, current().entries.policies.generalMaxIdleSetAt))
+            .values()
+        : List.of();
+  }
+
   /** Completes a modify that changes a policy's idle limit, so that it wakes no dormant account. */
   public List<Mod> keepingIdleTime(Entry current, List<Mod> mods, long now) {
     return current.isWithin(EntryId.CONFIG) && IdleLimit.isChangedBy(mods)

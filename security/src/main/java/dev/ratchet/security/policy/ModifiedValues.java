@@ -20,7 +20,7 @@ public final class ModifiedValues {
     return after(entry == null ? List.of() : entry.values(attr), attr, mods);
   }
 
-  static boolean touches(List<Mod> mods, AttributeType type) {
+  public static boolean touches(List<Mod> mods, AttributeType type) {
     return mods.stream().anyMatch(mod -> mod.attr().type().equals(type));
   }
 

@@ -40,7 +40,9 @@ public record ReadRule(
   public enum Audience {
     SELF,
     SIGNED_IN,
-    ANONYMOUS;
+    ANONYMOUS,
+    /** No other rule can admit anyone whom this one does not, and this one opens nothing. */
+    NOBODY_ELSE;
 
     public static @Nullable Audience named(byte[] value) {
       String name = new String(value, UTF_8).strip();
@@ -97,7 +99,7 @@ public record ReadRule(
         heirs,
         wholeBase ? Scopes.EVERYWHERE : scopes,
         audience,
-        !lostScopes && entry.isWithin(EntryId.CONFIG));
+        !lostScopes && entry.isWithin(EntryId.CONFIG) && !audience.contains(Audience.NOBODY_ELSE));
   }
 
   public static boolean isClass(byte[] objectClass) {
@@ -133,9 +135,11 @@ public record ReadRule(
 
   /** The same for hiding it from others. Nobody knows which subtree an orphan came from. */
   public int hidingDepth(Entry entry) {
-    return !scopes.everywhere() && entry.isWithin(EntryId.LOST_AND_FOUND)
-        ? Integer.MAX_VALUE
-        : scopes.hidingDepth(entry);
+    int depth = scopes.hidingDepth(entry);
+    boolean outranksAll =
+        (!scopes.everywhere() && entry.isWithin(EntryId.LOST_AND_FOUND))
+            || (depth != Scopes.NOT_COVERED && audience.contains(Audience.NOBODY_ELSE));
+    return outranksAll ? Integer.MAX_VALUE : depth;
   }
 
   /** Whether it admits the caller to every entry that it covers. */

@@ -26,6 +26,7 @@ import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.GeneralSetting;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -121,7 +122,12 @@ final class FirstSignIns {
         }
         long setAt = Objects.requireNonNullElse(own.getAttributeValueAsLong(LAST_SET), 0L);
         if (setAt <= 0 || setAt >= followedLastSet(account)) {
-          return isRecent(setAt) ? Answer.PERHAPS_PREVIOUS : Answer.CURRENT;
+          // A forced reset leaves no time, but came before it was followed.
+          Instant changed =
+              own.hasAttributeValue(LAST_SET, "0")
+                  ? Instant.ofEpochMilli(account.version(LAST_SET))
+                  : Times.ofTicks(setAt);
+          return isRecent(changed) ? Answer.PERHAPS_PREVIOUS : Answer.CURRENT;
         }
         LOG.log(
             System.Logger.Level.WARNING, old.url() + " has yet to hear of a change of password");
@@ -148,14 +154,13 @@ final class FirstSignIns {
   }
 
   /** Whether the old directory may still take the password from before a change at that time. */
-  private boolean isRecent(long ticks) {
+  private boolean isRecent(Instant changed) {
     long seconds =
         configuration.values(GeneralSetting.OLD_PASSWORD_PERIOD).stream()
             .mapToLong(value -> Long.parseLong(new String(value, UTF_8)))
             .findAny()
             .orElse(USUAL_OLD_PASSWORD_PERIOD.toSeconds());
-    return seconds > 0
-        && replica.timeMillis() < Times.ofTicks(ticks).plusSeconds(seconds).toEpochMilli();
+    return seconds > 0 && replica.timeMillis() < changed.plusSeconds(seconds).toEpochMilli();
   }
 
   private static boolean isRefusal(ResultCode code) {

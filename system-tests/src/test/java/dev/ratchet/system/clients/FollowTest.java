@@ -23,10 +23,41 @@ class FollowTest extends FollowedServer {
   }
 
   @Test
+  void changesThatAreMadeInTheClusterAreUndone() throws Exception {
+    start("", "");
+    follow();
+    cluster.modify("s1", "dn: cn=ann," + EAST + "\nchangetype: delete\n").ok();
+    cluster
+        .modify("s0", "dn: cn=bob," + WEST + "\nchangetype: modify\nreplace: sn\nsn: Early\n")
+        .ok();
+    awaitEqual();
+  }
+
+  @Test
+  void whatIsHiddenStaysAndWhatIsDeletedGoes() throws Exception {
+    start(
+        person("cyd", EAST) + person("hidden", EAST) + person("leaver", EAST),
+        "access to dn.one=\"%s\" attrs=userPassword by * auth\naccess to dn.base=\"cn=hidden,%s\" by * none\n"
+            .formatted(WEST, EAST));
+    old.modify("cn=ann," + EAST, new Modification(ModificationType.DELETE, "userPassword"));
+    old.delete("cn=leaver," + EAST);
+
+    once().failsWith("does not show cn=hidden");
+    assertThat(cluster.values("s0", "(&(sn=*)(userPassword=*))", "cn"))
+        .containsExactlyInAnyOrder("replica", "bob", "cyd", "hidden");
+
+    cluster.modify("s0", "dn: cn=hidden," + EAST + "\nchangetype: delete\n").ok();
+    once().failsWith("cn=bob", "userPassword");
+  }
+
+  @Test
   void aLargeShareIsDeletedOnlyOnTheOperatorsWord() throws Exception {
     String many =
         IntStream.range(0, 30).mapToObj(i -> person("p" + i, WEST)).collect(Collectors.joining());
-    start(many, "access to dn.subtree=\"" + WEST + "\" by * none\n");
+    start(many, "");
+    for (int i = 0; i < 30; i++) {
+      old.delete("cn=p" + i + "," + WEST);
+    }
     once().failsWith("None is deleted", "--max-deletes");
     assertThat(cluster.values("s0", "(cn=p*)", "cn")).hasSize(30);
 

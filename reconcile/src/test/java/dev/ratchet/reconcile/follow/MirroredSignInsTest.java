@@ -1,0 +1,87 @@
+package dev.ratchet.reconcile.follow;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.platform.Json;
+import dev.ratchet.reconcile.api.Following;
+import dev.ratchet.reconcile.api.Undo.EntryCopy;
+import dev.ratchet.security.policy.SignInTerms;
+import org.junit.jupiter.api.Test;
+
+/** What a copy does to the ways in which an account signs in. */
+class MirroredSignInsTest extends MirroredStore {
+  @Test
+  void aSecondForcedResetRemovesTheStoredPassword() {
+    assertThat(send(afterForcedReset(1))).isEmpty();
+    store.save(modify(ANN, "replace: userPassword|userPassword: " + WritableStore.hash("here")));
+    assertThat(send(afterForcedReset(1))).isEmpty();
+    assertThat(store.values(ANN, "userPassword")).hasSize(1);
+
+    assertThat(send(afterForcedReset(2), true, false)).isEmpty();
+
+    assertThat(store.values(ANN, "userPassword")).isEmpty();
+    assertThat(store.entry(ANN).version("pwdLastSet"))
+        .isEqualTo(store.entry(ANN).version("userPassword"));
+  }
+
+  private EntryCopy afterForcedReset(int count) {
+    return ann(
+        "-userPassword",
+        "objectGUID: 0123456789abcdef",
+        "pwdLastSet: 0",
+        "msDS-KeyVersionNumber: " + count);
+  }
+
+  @Test
+  void theFirstSecondFactorArrivesAndIsHidden() {
+    assertThat(send(ann("objectClass: oathTOTPUser", "oathTOTPToken: cn=token,o=h"))).isEmpty();
+
+    assertThat(SignInTerms.hasToken(store.entry(ANN))).isTrue();
+    assertThat(store.values("cn=imported-attributes,cn=config", "ratchetAttribute"))
+        .containsExactly("oathTOTPToken");
+  }
+
+  @Test
+  void anyOtherUnknownAttributeStillWaitsForItsDefinition() {
+    assertThat(send(ann("diagnosis: private", "logonHours: x")))
+        .contains("diagnosis")
+        .doesNotContain("logonHours");
+  }
+
+  @Test
+  void aChangeInTheClusterIsUndoneButNotItsLockout() {
+    store.save(
+        modify(ANN, "add: title|title: only here"),
+        modify(ANN, "add: pwdAccountLockedTime|pwdAccountLockedTime: 20270101000000Z"));
+
+    assertThat(send(ann(), true, false)).isEmpty();
+    assertThat(store.values(ANN, "title")).isEmpty();
+    assertThat(store.values(ANN, "pwdAccountLockedTime")).hasSize(1);
+
+    assertThat(send(ann())).isEmpty();
+    assertThat(store.values(ANN, "pwdAccountLockedTime")).isEmpty();
+  }
+
+  @Test
+  void aPasswordIsErasedOnlyIfTheOldServerIsSeenToHaveNone() {
+    EntryCopy copy = ann("-userPassword", "nsAccountLock: TRUE");
+
+    assertThat(send(copy, false, true)).contains("userPassword");
+    assertThat(store.values(ANN, "userPassword")).hasSize(1);
+    assertThat(store.values(ANN, "nsAccountLock")).containsExactly("TRUE");
+
+    assertThat(send(copy)).isEmpty();
+    assertThat(store.values(ANN, "userPassword")).isEmpty();
+  }
+
+  @Test
+  void theRequestOfAnEarlierReleaseIsTaken() {
+    byte[] body = "{\"session\":\"\",\"aside\":[],\"entries\":[]}".getBytes(UTF_8);
+    assertThat(new Mirror(store.directory, writes).apply(Json.read(Following.Copies.class, body)))
+        .isEmpty();
+  }
+}
