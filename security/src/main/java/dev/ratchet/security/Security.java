@@ -93,6 +93,7 @@ public final class Security implements AutoCloseable {
   private final ScheduledThreadPoolExecutor timer;
   private final Writer writer;
   private final Configuration configuration;
+  private final ReplicaHandle replica;
   private final PasswordPool pool;
   private final HashUpgrades upgrades;
   private final Lockouts lockouts;
@@ -118,6 +119,7 @@ public final class Security implements AutoCloseable {
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("sign-in-timer").daemon().factory());
     this.writer = writer;
+    this.replica = replica;
     configuration = new Configuration(directory);
     dynamicGroups = new DynamicGroups(directory);
     pool =
@@ -548,6 +550,7 @@ public final class Security implements AutoCloseable {
   private WriteAccess guard(ParsedWrite update, ReadAccess reading) throws LDAPException {
     WriteAccess access = new WriteAccess(update, reading, directory, configuration, callers, clock);
     access.begin();
+    ConfigurationCheck.checkFormat(update, replica.format());
     return access;
   }
 

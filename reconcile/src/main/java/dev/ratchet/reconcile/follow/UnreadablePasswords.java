@@ -47,7 +47,8 @@ final class UnreadablePasswords {
     List<Mod> mods = new ArrayList<>(differences);
     if (differences.stream().noneMatch(mod -> mod.attr().equals(lastSet))) {
       if (!hasOtherKey(copy, live)) {
-        return withoutPassword(differences);
+        mods.removeIf(mod -> mod.attr().type().equals(Types.PWD_RESET) && wasSetHere(live));
+        return withoutPassword(mods);
       }
       // A password that goes without this counts as deleted here, and no sign-in would ask again.
       mods.add(new Mod(Mod.Kind.REPLACE, lastSet, copy.values(lastSet)));
@@ -66,6 +67,10 @@ final class UnreadablePasswords {
         .anyMatch(count ->
             live.first(attr) instanceof byte[] held
                 ? !Arrays.equals(held, count)
-                : Account.passwordVersion(live) <= live.version("pwdLastSet"));
+                : !wasSetHere(live));
+  }
+
+  private static boolean wasSetHere(Entry live) {
+    return Account.passwordVersion(live) > live.version("pwdLastSet");
   }
 }

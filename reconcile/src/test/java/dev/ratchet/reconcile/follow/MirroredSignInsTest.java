@@ -9,7 +9,13 @@ import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.platform.Json;
 import dev.ratchet.reconcile.api.Following;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
+import dev.ratchet.schema.Times;
+import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.SignInTerms;
+import dev.ratchet.security.signin.KerberosExchange;
+import dev.ratchet.security.signin.Vouchers;
+import java.time.Instant;
+import java.time.InstantSource;
 import org.junit.jupiter.api.Test;
 
 /** What a copy does to the ways in which an account signs in. */
@@ -18,7 +24,9 @@ class MirroredSignInsTest extends MirroredStore {
   void aSecondForcedResetRemovesTheStoredPassword() {
     assertThat(send(afterForcedReset(1))).isEmpty();
     store.save(modify(ANN, "replace: userPassword|userPassword: " + WritableStore.hash("here")));
+    store.save(modify(ANN, "replace: pwdReset|pwdReset: TRUE"));
     assertThat(send(afterForcedReset(1))).isEmpty();
+    assertThat(store.values(ANN, "pwdReset")).containsExactly("TRUE");
     assertThat(store.values(ANN, "userPassword")).hasSize(1);
 
     assertThat(send(afterForcedReset(2), true, false)).isEmpty();
@@ -83,5 +91,34 @@ class MirroredSignInsTest extends MirroredStore {
     byte[] body = "{\"session\":\"\",\"aside\":[],\"entries\":[]}".getBytes(UTF_8);
     assertThat(new Mirror(store.directory, writes).apply(Json.read(Following.Copies.class, body)))
         .isEmpty();
+  }
+
+  @Test
+  void aTicketIsVoidFromTheDomainsChangeOrFromAResetHere() {
+    long changed = store.core.now;
+    store.core.pass(60_000);
+    long ticks = Times.ticks(Times.text(changed).getBytes(UTF_8));
+    assertThat(
+            send(
+                ann(
+                    "-userPassword",
+                    "objectGUID: 0123456789abcdef",
+                    "userPrincipalName: ann@H",
+                    "pwdLastSet: " + ticks)))
+        .isEmpty();
+
+    assertThat(objectionTo(changed - 1000)).isEqualTo("older than the password");
+    assertThat(objectionTo(changed + 1000)).isEmpty();
+
+    store.core.pass(60_000);
+    store.save(modify(ANN, "replace: userPassword|userPassword: " + WritableStore.hash("here")));
+    assertThat(objectionTo(changed + 1000)).isEqualTo("older than the password");
+  }
+
+  private String objectionTo(long ticketMillis) {
+    InstantSource clock = InstantSource.fixed(Instant.ofEpochMilli(store.core.now));
+    return new Vouchers(store.directory, new Configuration(store.directory), clock)
+        .of(new KerberosExchange.Ticket("ann@H", "", ticketMillis))
+        .objection();
   }
 }

@@ -143,7 +143,7 @@ final class FirstSignIns {
   }
 
   /** The stored value is the old directory's. The attribute as it is shown is a view. */
-  private static long followedLastSet(Entry account) {
+  static long followedLastSet(Entry account) {
     return Stream.ofNullable(account.state().attribute(LAST_SET))
         .flatMap(stored -> stored.values().stream())
         .map(value -> new String(value, UTF_8))

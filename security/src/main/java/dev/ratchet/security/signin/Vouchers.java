@@ -3,6 +3,7 @@ package dev.ratchet.security.signin;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.PasswordDate;
+import dev.ratchet.schema.Times;
 import dev.ratchet.security.policy.CertificateRule;
 import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.policy.Configuration;
@@ -44,10 +45,19 @@ public record Vouchers(Directory directory, Configuration configuration, Instant
   public Vouched of(KerberosExchange.Ticket ticket) {
     if (!(AccountName.ofPrincipal(ticket.principal(), directory) instanceof Entry account)) {
       return new Vouched(null, "no single account has its name");
-    } else if (ticket.provedMillis() / 1000 < PasswordDate.millisOf(account) / 1000) {
+    } else if (ticket.provedMillis() / 1000 < passwordChosenAt(account) / 1000) {
       return new Vouched(account, "older than the password");
     }
     boolean expired = Bar.EXPIRED.holds(account, configuration, clock.millis());
     return new Vouched(account, expired ? "password expired" : "");
+  }
+
+  /** {@code ratchet follow} writes a domain's change later, together with the domain's time. */
+  private static long passwordChosenAt(Entry account) {
+    long written = PasswordDate.millisOf(account);
+    long ticks = FirstSignIns.followedLastSet(account);
+    return ticks > 0 && written == account.version("pwdLastSet")
+        ? Math.min(written, Times.ofTicks(ticks).toEpochMilli())
+        : written;
   }
 }
