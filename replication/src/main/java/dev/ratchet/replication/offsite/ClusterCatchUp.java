@@ -109,7 +109,7 @@ final class ClusterCatchUp {
       Wave part = new Wave(gather.wave(), peer, self.now() + self.timing().question());
       part.direct = true;
       direct.add(part);
-    } else if (waves.get(gather.wave()) instanceof Wave wave) {
+    } else if (waves.containsKey(gather.wave())) {
       peer.send(nothing(gather.wave()));
     } else {
       join(gather.wave(), peer);
