@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What becomes of the owner's requests when lines are full, or cut for a while. */
 class OwnersReachHistoriesTest {
-  private enum Fate {
+  enum Fate {
     SENT,
     REFUSED,
     CHECKED_ALONE
