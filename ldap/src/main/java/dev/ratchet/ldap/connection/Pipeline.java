@@ -12,7 +12,7 @@ import dev.ratchet.model.Format;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.schema.AttributeType;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -47,7 +47,7 @@ final class Pipeline {
   private final List<Slot> slots = new ArrayList<>();
 
   /** The updates that may yet be made on another server, with when that was answered. */
-  private final Map<Footprint, Long> unsure = new IdentityHashMap<>(1);
+  private final Map<Footprint, Long> unsure = new HashMap<>(0);
 
   /** Stands for the connection where it may be remembered after its end. */
   private final Object identity = new Object();
