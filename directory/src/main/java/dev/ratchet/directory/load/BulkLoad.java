@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.UnmarkedLoser;
 import dev.ratchet.directory.index.Catalog;
-import dev.ratchet.directory.recycle.RetiredNumbers.Retired;
 import dev.ratchet.directory.storage.BaseTables;
 import dev.ratchet.directory.storage.Database;
 import dev.ratchet.directory.storage.Family;
@@ -91,7 +90,7 @@ public final class BulkLoad implements AutoCloseable {
   private final Problems problems = new Problems();
   private final AtomicLong files = new AtomicLong();
   private final LongAdder entries = new LongAdder();
-  final List<Retired> retired = new ArrayList<>();
+  final List<byte[]> retired = new ArrayList<>();
   private boolean finished;
 
   private record Given(Dn dn, Map<Attr, List<byte[]>> attributes, long line) {}
@@ -289,7 +288,7 @@ public final class BulkLoad implements AutoCloseable {
       batch.append(Family.NAMES, name, Ids.encode(new long[] {id}));
       batch.put(Family.META, Keys.Meta.CONTESTED.key(name), Database.NONE);
     });
-    retired.forEach(number -> batch.put(Family.META, number.key(), Keys.number(1)));
+    retired.forEach(key -> batch.put(Family.META, key, Keys.number(1)));
     if (assembly.anyOrphan) {
       batch.put(Family.META, Anomalies.suspectKey(EntryId.LOST_AND_FOUND), Database.NONE);
     }

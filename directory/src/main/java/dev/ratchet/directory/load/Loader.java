@@ -1,6 +1,5 @@
 package dev.ratchet.directory.load;
 
-import dev.ratchet.directory.recycle.RetiredNumbers.Retired;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
@@ -45,8 +44,8 @@ public final class Loader implements AutoCloseable {
     load.add(dn, attributes, line);
   }
 
-  /** Keeps these from ever being given to a new entry. For the thread that finishes. */
-  public void retire(List<Retired> numbers) {
+  /** Notes numbers as those of deleted entries, by their keys. For the thread that finishes. */
+  public void retire(List<byte[]> numbers) {
     load.retired.addAll(numbers);
   }
 

@@ -98,7 +98,7 @@ final class ImportPass {
       inParallel(reader, aside, loader);
       remarks.checkFinished();
       checkAccess();
-      loader.retire(remarks.retiredNumbers());
+      loader.retire(remarks.retiredNumbers().stream().map(number -> number.key()).toList());
 
       if (!baseSeen) {
         loader.add(base, MadeEntries.base(base), 0);
