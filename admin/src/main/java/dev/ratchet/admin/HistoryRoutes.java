@@ -36,9 +36,12 @@ record HistoryRoutes(ServedDirectory served) {
   }
 
   HistoryPage page(Query query, Directory directory) throws IOException {
-    List<String> gaps =
-        new ArrayList<>(
-            !query.cursor().isEmpty() || served.hearsEverySite() ? List.of() : List.of(SITE_AWAY));
+    List<String> gaps = new ArrayList<>();
+    if (query.cursor().isEmpty() && served.isOpenedForReads()) {
+      gaps.add("This server is open only for reads, so later changes may be missing.");
+    } else if (query.cursor().isEmpty() && !served.hearsEverySite()) {
+      gaps.add(SITE_AWAY);
+    }
     Page page = service().query(query);
     page.gaps().forEach(gap -> gaps.add(gap.sentence()));
     return new HistoryPage(

@@ -71,8 +71,18 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
     return Replicas.await(heard);
   }
 
+  /** Such a server may lack any change, however long ago it was saved. */
+  boolean isOpenedForReads() {
+    return server.handle().orElseThrow(HttpRefusal::notServing).isOpenedForReads();
+  }
+
   /** For a command that may take long, and checks each entry as it comes to it. */
   OperatorWrites writes(AdminRequest request) {
+    if (isOpenedForReads()) {
+      // The command would find nothing to write in the old data, and report success.
+      throw new HttpRefusal(
+          503, "this server is open only for reads, and its data may be old; use another server");
+    }
     return writes(request, request.client().undated());
   }
 

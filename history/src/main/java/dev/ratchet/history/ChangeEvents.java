@@ -2,8 +2,10 @@ package dev.ratchet.history;
 
 import dev.ratchet.directory.change.ChangeSize;
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.KeptValues;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.change.PasswordLineage;
 import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.change.Provenance;
 import dev.ratchet.directory.change.Provenance.Prior;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the events of one change. No secret value leaves this class. */
@@ -97,6 +100,11 @@ final class ChangeEvents {
         default -> {}
       }
     }
+    provenance
+        .kept()
+        .members()
+        .forEach(members ->
+            changes.put(members.attribute(), relisted(members, changes.get(members.attribute()))));
     List<ValueChange> kept = new ArrayList<>(changes.size());
     changes.forEach((attribute, change) -> {
       AttributeType type = schema.attr(attribute).type();
@@ -107,11 +115,31 @@ final class ChangeEvents {
       if (!isBookkeeping(type) && !goesWithPassword) {
         kept.add(
             ReadAccess.secret(type)
-                ? new ValueChange(attribute, Form.SECRET, List.of(), List.of())
+                ? new ValueChange(attribute, Form.SECRET, lineageOf(attribute), List.of())
                 : asWritten(type, change));
       }
     });
     return kept;
+  }
+
+  private List<byte[]> lineageOf(String attribute) {
+    return attribute.equals(Types.USER_PASSWORD.name())
+            && provenance.kept().passwords() instanceof PasswordLineage lineage
+        ? List.of(lineage.encode())
+        : List.of();
+  }
+
+  private static ValueChange relisted(
+      KeptValues.KeptMembers members, @Nullable ValueChange edited) {
+    List<byte[]> removed = edited == null ? List.of() : edited.before();
+    List<byte[]> added = edited == null ? List.of() : edited.after();
+    return members.values() instanceof List<byte[]> kept
+        ? new ValueChange(
+            members.attribute(),
+            Form.REPLACED,
+            Stream.concat(removed.stream(), kept.stream()).toList(),
+            Stream.concat(added.stream(), kept.stream()).toList())
+        : new ValueChange(members.attribute(), Form.RELISTED, removed, added);
   }
 
   private static boolean isBookkeeping(AttributeType type) {

@@ -131,6 +131,9 @@ public final class EventText {
 
   /** The entry, live or deleted, that a stored value stands for, or {@link EntryId#NONE}. */
   public long entryIn(AttributeType type, byte[] stored) {
+    if (type.equals(Types.UNIQUE_MEMBER)) {
+      return resolver.idOf(UidValue.nameIn(MemberKind.UNIQUE_MEMBER, stored));
+    }
     return type.holdsNames() && (!type.operational() || type.equals(Types.MEMBER_OF))
         ? resolver.idOf(stored)
         : EntryId.NONE;

@@ -17,8 +17,13 @@ public record ValueChange(String attribute, Form form, List<byte[]> before, List
     REPLACED,
     /** The same, but the old values were too large to keep. */
     REPLACED_UNKNOWN,
-    /** The lists are empty. */
-    SECRET
+    /**
+     * The lists have no values. For userPassword, the first may have an encoded {@code
+     * PasswordLineage}.
+     */
+    SECRET,
+    /** A replace of very many members. The lists have only those that it removed and added. */
+    RELISTED
   }
 
   private static final List<Form> FORMS = List.of(Form.values());

@@ -86,6 +86,8 @@ class GuardsTest {
 
   @Test
   void aServerThatIsOnlyOpenForReadsIsNotReadyAndGivesNoBackup() throws IOException {
+    Path backup = scratch.resolve("backup");
+    cluster.ratchet("backup", backup).ok();
     cluster.lab().snapshot("s2", "old");
     cluster.lab("partition", "s2").ok();
     cluster.lab().revert("s2", "old", false);
@@ -96,6 +98,9 @@ class GuardsTest {
     assertThat(cluster.httpStatus("s2", "ready")).isEqualTo(503);
     cluster.ratchet("backup", scratch.resolve("stale"), "--server", "s2").failsWith("not serving");
     cluster.ratchet("export", "--server", "s2").failsWith("may lack the last writes");
+    cluster
+        .ratchet("recover", backup, "cn=config", "--server", "s2")
+        .failsWith("open only for reads");
     cluster.lab().heal();
     cluster.awaitHttpStatus("s2", "ready", 200);
   }

@@ -103,6 +103,11 @@ public final class RecoverCommand implements Callable<Integer> {
     }
 
     @Override
+    public Results giveUp(Tasks request) throws IOException {
+      return session.post("recover/give-up", request, Results.class);
+    }
+
+    @Override
     public Results amend(Tasks request) throws IOException {
       return session.post("recover/amend", request, Results.class);
     }

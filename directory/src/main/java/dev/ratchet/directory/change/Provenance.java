@@ -14,15 +14,17 @@ import org.jspecify.annotations.Nullable;
  *     It needs format 5.
  * @param wholeSets the sets, stored by value, that it replaced, and members that it edited on a
  *     condition on them. No stamp shows a waiting write that these are newer. It needs format 5.
+ * @param kept by its first operation
  */
 public record Provenance(
     Author author,
     String server,
     List<Overwritten> overwritten,
     long waitedMillis,
-    List<String> wholeSets) {
+    List<String> wholeSets,
+    KeptValues kept) {
   public Provenance(Author author, String server, List<Overwritten> overwritten) {
-    this(author, server, overwritten, 0, List.of());
+    this(author, server, overwritten, 0, List.of(), KeptValues.NONE);
   }
 
   /**
@@ -65,7 +67,8 @@ public record Provenance(
                 each.flag() ? Name.read(each) : null,
                 each.list(Provenance::readPrior))),
         in.hasMore() ? in.varLong() : 0,
-        in.hasMore() ? in.texts() : List.of());
+        in.hasMore() ? in.texts() : List.of(),
+        in.hasMore() ? KeptValues.read(in) : KeptValues.NONE);
   }
 
   private static Prior readPrior(ByteReader in) {
@@ -88,11 +91,17 @@ public record Provenance(
       }
       out.list(each.edits, Provenance::writePrior);
     }
-    return needsFifthFormat() ? out.varLong(waitedMillis).texts(wholeSets) : out;
+    if (needsFifthFormat()) {
+      out.varLong(waitedMillis).texts(wholeSets);
+    }
+    if (!kept.equals(KeptValues.NONE)) {
+      kept.write(out);
+    }
+    return out;
   }
 
   boolean needsFifthFormat() {
-    return waitedMillis != 0 || !wholeSets.isEmpty();
+    return waitedMillis != 0 || !wholeSets.isEmpty() || !kept.equals(KeptValues.NONE);
   }
 
   private static void writePrior(Prior prior, ByteWriter out) {

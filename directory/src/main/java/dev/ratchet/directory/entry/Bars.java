@@ -3,6 +3,7 @@ package dev.ratchet.directory.entry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.state.LaterLockout;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import org.jspecify.annotations.Nullable;
@@ -25,5 +26,10 @@ public final class Bars {
   public static boolean disabled(Entry account) {
     return account.values(Types.NS_ACCOUNT_LOCK.attr()).stream().anyMatch(Bars::isTrue)
         || isPermanent(account.first(Types.PWD_ACCOUNT_LOCKED_TIME.attr()));
+  }
+
+  /** Whether an entry may show this bar though it stores only Active Directory's copy of it. */
+  public static boolean mayRestOnCopy(Attr attr) {
+    return attr.equals(Types.NS_ACCOUNT_LOCK.attr()) || attr.equals(Types.PWD_END_TIME.attr());
   }
 }

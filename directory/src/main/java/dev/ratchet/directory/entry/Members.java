@@ -192,9 +192,14 @@ public final class Members {
 
   /** The same for the text with that key. */
   long version(long group, MemberKind kind, byte[] key) {
+    // A value with a UID may have been removed under any RDN that its entry has had.
+    Entry holder =
+        UidValue.of(kind, key) instanceof UidValue parts
+            ? lookup.entry(new NameResolver(lookup).idOf(parts.name()))
+            : null;
     return Math.max(
         texts.get(group, kind, key) instanceof MemberText own ? own.stamp().version() : 0,
-        overruled.version(group, kind, key, null));
+        overruled.version(group, kind, key, holder));
   }
 
   boolean hasName(long group, MemberKind kind, byte[] key) {

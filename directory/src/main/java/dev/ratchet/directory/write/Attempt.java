@@ -6,6 +6,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Author;
 import dev.ratchet.directory.change.ChangeSize;
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.KeptValues;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
@@ -56,6 +57,7 @@ final class Attempt implements Write {
   private @Nullable UniqueValues unique;
   private @Nullable Plan plan;
   private List<Provenance.Overwritten> overwritten = List.of();
+  private KeptValues kept = KeptValues.NONE;
   private @Nullable LDAPException refusal;
   private Set<Stamp> namesFound = Set.of();
   private boolean stale;
@@ -122,6 +124,7 @@ final class Attempt implements Write {
       plan = resolved.plan(current, pending);
       Objects.requireNonNull(unique).requireFree(plan, target, pending);
       overwritten = resolved.overwritten(plan);
+      kept = resolved.kept(plan);
       if (current != null && job.options().preRead()) {
         current.pinDerived();
       }
@@ -368,7 +371,7 @@ final class Attempt implements Write {
               : Payload.encode(
                   ops,
                   new Provenance(
-                      author, writer.serverName(), overwritten, waitedMillis, wholeSets));
+                      author, writer.serverName(), overwritten, waitedMillis, wholeSets, kept));
       if (payload.length <= ChangeSize.MAX_BYTES) {
         return payload;
       }

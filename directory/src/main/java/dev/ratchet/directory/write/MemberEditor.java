@@ -1,6 +1,7 @@
 package dev.ratchet.directory.write;
 
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.Refusal;
@@ -24,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  * the cost depends on the request and not on the size of the group.
  */
 final class MemberEditor {
+  /** Those that a replace keeps travel to every server with the change. */
+  private static final int MOST_KEPT = 10_000;
+
+  private static final int MOST_KEPT_BYTES = 1 << 19;
+
   private final StoredMembers stored;
   private final Map<ReadKey, PendingEntry.Member> pending;
 
@@ -40,6 +46,9 @@ final class MemberEditor {
 
   /** The IDs of such entries that the request adds anew. */
   private final Set<Long> renewed = new HashSet<>(0);
+
+  /** The values of its last replace, if it has one. */
+  private @Nullable List<byte[]> replacement;
 
   MemberEditor(
       StoredMembers stored, Map<ReadKey, PendingEntry.Member> pending, LongPredicate ended) {
@@ -73,6 +82,27 @@ final class MemberEditor {
       }
       versions.add(version(value));
     }
+    if (replacement != null) {
+      stored.noteKept(
+          replacement.isEmpty() ? List.of() : replacement.size() > MOST_KEPT ? null : kept());
+    }
+  }
+
+  /** A replace edits only the members that differ, but has had its say on these too. */
+  private @Nullable List<byte[]> kept() {
+    Map<ReadKey, byte[]> kept = new LinkedHashMap<>();
+    Stream.concat(
+            stored.atLeast(MOST_KEPT_BYTES + changed.size()).stream(), pendingValues().stream())
+        .filter(value -> has(value) && !showsChange(value))
+        .forEach(value ->
+            kept.put(
+                value.key(),
+                value.edit() instanceof Edit.MemberName text
+                    ? text.value()
+                    : BoundName.of(value.key().id()).bytes()));
+    return kept.values().stream().mapToLong(value -> value.length).sum() > MOST_KEPT_BYTES
+        ? null
+        : List.copyOf(kept.values());
   }
 
   private boolean showsChange(MemberValue value) {
@@ -202,6 +232,7 @@ final class MemberEditor {
   }
 
   private void replace(List<byte[]> values) throws Refusal {
+    replacement = values;
     StoredMembers.Difference difference = stored.difference(values);
     List<MemberValue> unsettled = new ArrayList<>(pendingValues());
     unsettled.addAll(changed.values());

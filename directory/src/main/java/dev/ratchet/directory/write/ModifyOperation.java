@@ -2,6 +2,7 @@ package dev.ratchet.directory.write;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.KeptValues;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Provenance;
@@ -66,6 +67,11 @@ record ModifyOperation(
           new Provenance.Prior(plan.edits().size() + i, Provenance.Prior.Kind.LISTED, List.of()));
     }
     return List.of(new Provenance.Overwritten(0, null, priors));
+  }
+
+  @Override
+  public KeptValues kept(Plan plan) {
+    return new OldValues(reads).keptBy(Objects.requireNonNull(plan.before()), plan.edits());
   }
 
   @Override

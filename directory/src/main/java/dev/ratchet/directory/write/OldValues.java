@@ -1,9 +1,16 @@
 package dev.ratchet.directory.write;
 
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.KeptValues;
+import dev.ratchet.directory.change.PasswordLineage;
 import dev.ratchet.directory.change.Provenance.Prior;
+import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.directory.state.StampedValues;
+import dev.ratchet.model.Format;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Types;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Notes what one write's edits overwrite, for its {@link Provenance}. */
 final class OldValues {
@@ -101,7 +109,34 @@ final class OldValues {
     return new Prior(position, Prior.Kind.WITHHELD, List.of());
   }
 
+  KeptValues keptBy(Entry before, List<Edit> edits) {
+    if (reads.stamping().format() < Format.FIFTH) {
+      return KeptValues.NONE;
+    }
+    PasswordLineage passwords = null;
+    for (Edit edit : edits) {
+      if (edit instanceof Edit.Replace replace
+          && replace.attribute().equals(Types.USER_PASSWORD.name())) {
+        passwords = lineage(replace, before);
+      }
+    }
+    return new KeptValues(passwords, reads.keptMembers());
+  }
+
+  private static @Nullable PasswordLineage lineage(Edit.Replace edit, Entry before) {
+    return switch (before.state().attribute(edit.attribute())) {
+      case null -> PasswordLineage.of(null, List.of(), edit.values());
+      case AttributeState.Whole found ->
+          PasswordLineage.of(found.stamp(), found.values(), edit.values());
+      case StampedValues _ -> null;
+    };
+  }
+
   private static List<byte[]> stored(Entry entry, String attribute) {
+    Attr attr = entry.schema().attr(attribute);
+    if (Bars.mayRestOnCopy(attr)) {
+      return entry.values(attr);
+    }
     return entry.state().attribute(attribute) instanceof AttributeState state
         ? state.values()
         : List.of();

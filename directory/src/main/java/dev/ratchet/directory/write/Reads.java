@@ -6,6 +6,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.KeptValues;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.change.Op;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One write's reads of the applied entries, and the keys by which the tail can outdate them. */
@@ -268,6 +270,10 @@ final class Reads {
       throw Refusal.of(ResultCode.CONSTRAINT_VIOLATION, number.taken(new String(value, UTF_8)));
     }
     dependOn(key);
+  }
+
+  List<KeptValues.KeptMembers> keptMembers() {
+    return members.values().stream().flatMap(each -> Stream.ofNullable(each.kept())).toList();
   }
 
   StoredMembers members(@Nullable Entry group, MemberKind kind) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.KeptValues;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;
@@ -87,6 +88,7 @@ final class StoredMembers {
   private final IdentityHashMap<List<byte[]>, Difference> differences = new IdentityHashMap<>(2);
   private List<MemberValue> listed = List.of();
   private boolean listedAll;
+  private KeptValues.@Nullable KeptMembers kept;
 
   /** The group is null while it is being added. */
   StoredMembers(
@@ -347,5 +349,14 @@ final class StoredMembers {
       listedAll = listed.size() < count;
     }
     return listed;
+  }
+
+  /** Null unless the write replaces them. */
+  KeptValues.@Nullable KeptMembers kept() {
+    return kept;
+  }
+
+  void noteKept(@Nullable List<byte[]> values) {
+    kept = new KeptValues.KeptMembers(kind.attribute(), values);
   }
 }

@@ -5,6 +5,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.change.Author;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.KeptValues;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Provenance;
 import dev.ratchet.directory.entry.Entry;
@@ -43,6 +44,10 @@ interface WriteOperation {
   /** What the plan's ops overwrite, if the client has asked for a change of values or of a name. */
   default List<Provenance.Overwritten> overwritten(Plan plan) {
     return List.of();
+  }
+
+  default KeptValues kept(Plan plan) {
+    return KeptValues.NONE;
   }
 
   /** The ops, and any that refer to the change's own stamp. */

@@ -2,6 +2,7 @@ package dev.ratchet.reconcile.api;
 
 import dev.ratchet.directory.write.PosixNumber;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What a server tells the planner about entries, and the steps that the planner gives it. Entries
@@ -31,10 +32,43 @@ public final class Plans {
       String dn,
       List<Place> places,
       List<Claim> claims,
-      List<Reference> references) {}
+      List<Reference> references,
+      List<UniqueValue> uniques) {
+    /** An older server sends no unique values. */
+    public Standing {
+      uniques = Objects.requireNonNullElse(uniques, List.of());
+    }
+  }
 
-  /** One for each entry that is deleted, or has a claim or a reference. */
-  public record Standings(List<Standing> standings) {}
+  /**
+   * The answer to a survey.
+   *
+   * @param standings one for each entry that is deleted, or bears on another
+   * @param uniqueAttributes those that a rule makes unique
+   */
+  public record Standings(List<Standing> standings, List<String> uniqueAttributes) {
+    public Standings {
+      uniqueAttributes = Objects.requireNonNullElse(uniqueAttributes, List.of());
+    }
+  }
+
+  /** What becomes of one of an entry's unique values. */
+  public enum Fate {
+    /** The entry cannot come back without it. */
+    NEEDED,
+    GAINED,
+    /** The entry loses it, and the schema lets it do so before it gets any other. */
+    SPARED
+  }
+
+  /**
+   * A value of an attribute that a rule makes unique.
+   *
+   * @param key equal for all spellings of the value
+   * @param holders the other entries that have it
+   */
+  public record UniqueValue(
+      Fate fate, String attribute, String base64, String key, List<String> holders) {}
 
   /**
    * A name under which a deleted entry could come back.

@@ -58,8 +58,11 @@ public interface Recovering {
   /** One for each task, in order. */
   record Results(List<Result> results) {}
 
-  /** The copies need only their classes and numbers. */
+  /** The copies need only their classes, their numbers and the unique attributes that it names. */
   Standings survey(Tasks request) throws IOException;
+
+  /** Takes from each entry the values that its copy has. */
+  Results giveUp(Tasks request) throws IOException;
 
   Result renumber(Renumbering request) throws IOException;
 

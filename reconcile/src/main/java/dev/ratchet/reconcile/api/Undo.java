@@ -72,7 +72,8 @@ public final class Undo {
    * @param uuids an {@link EntryValue} for each value that names an entry
    * @param lateUuids those of {@code uuids} that give no right, being newer than their values
    * @param waiting for each of {@code base64} that names no entry yet, the form that stands for the
-   *     first entry to take that name after the backup
+   *     first entry to take that name after the backup; for a memberUid, the entryUUIDs of the
+   *     accounts that had the uid
    * @param parts more than one if these are only the values whose {@link #partOf} is {@code part}
    */
   public record CopiedValues(

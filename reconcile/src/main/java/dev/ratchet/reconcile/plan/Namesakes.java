@@ -1,7 +1,10 @@
 package dev.ratchet.reconcile.plan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
@@ -18,6 +21,7 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -31,8 +35,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A backup's copy without the DN values whose names have been taken since, unless the live entry
- * still has them. Written again, they would refer to those entries, and might give them a right.
+ * A backup's copy without the DN and memberUid values whose names have been taken since, unless the
+ * live entry still has them. Written again, they would refer to those entries, and might give them
+ * a right.
  *
  * @param unbound by attribute, the entries that were newer than their values in the backup
  * @param leftOut a line for each attribute that had any
@@ -66,17 +71,20 @@ record Namesakes(EntryCopy copy, Map<Attr, List<String>> unbound, List<String> l
     Map<Attr, List<String>> unbound = new HashMap<>();
     for (CopiedValues values : given.attributes()) {
       Attr attr = schema.attr(values.name());
-      if (!wanted.test(attr) || !attr.type().holdsNames() || attr.type().operational()) {
+      boolean isUid = attr.equals(Types.MEMBER_UID.attr());
+      if (!wanted.test(attr) || !(isUid || attr.type().holdsNames()) || attr.type().operational()) {
         attributes.add(values);
         continue;
       }
       CopiedValues kept =
-          without(
-              (named, uid) -> live == null || !refersTo(live, attr, named, uid, directory),
-              attr,
-              values,
-              value -> NamedValues.isPartOf(rdn, attr.type(), value),
-              directory);
+          isUid
+              ? withoutTakenUids(values, live, directory)
+              : without(
+                  (named, uid) -> live == null || !refersTo(live, attr, named, uid, directory),
+                  attr,
+                  values,
+                  value -> NamedValues.isPartOf(rdn, attr.type(), value),
+                  directory);
       int gone = count(values) - count(kept);
       if (gone > 0) {
         leftOut.add(
@@ -145,6 +153,22 @@ record Namesakes(EntryCopy copy, Map<Attr, List<String>> unbound, List<String> l
       }
     }
     return CopiedValues.of(values.name(), texts, List.copyOf(uuids), List.of());
+  }
+
+  private static CopiedValues withoutTakenUids(
+      CopiedValues values, @Nullable Entry live, Directory directory) {
+    List<byte[]> kept = new ArrayList<>();
+    for (String base64 : values.base64()) {
+      byte[] uid = Base64.getDecoder().decode(base64);
+      if ((live != null
+              && live.hasMemberName(MemberKind.MEMBER_UID, Types.MEMBER_UID.normalize(uid)))
+          || !(values.waiting().get(base64) instanceof String then)
+          || Holders.uuids(directory, Types.UID, uid).stream()
+              .allMatch(new String(Base64.getDecoder().decode(then), UTF_8)::contains)) {
+        kept.add(uid);
+      }
+    }
+    return CopiedValues.of(values.name(), kept);
   }
 
   private static int count(CopiedValues values) {

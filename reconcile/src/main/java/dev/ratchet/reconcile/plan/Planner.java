@@ -2,11 +2,13 @@ package dev.ratchet.reconcile.plan;
 
 import dev.ratchet.directory.write.PosixNumber;
 import dev.ratchet.reconcile.api.Plans.Claim;
+import dev.ratchet.reconcile.api.Plans.Fate;
 import dev.ratchet.reconcile.api.Plans.Move;
 import dev.ratchet.reconcile.api.Plans.Place;
 import dev.ratchet.reconcile.api.Plans.Presence;
 import dev.ratchet.reconcile.api.Plans.Return;
 import dev.ratchet.reconcile.api.Plans.Standing;
+import dev.ratchet.reconcile.api.Plans.UniqueValue;
 import dev.ratchet.reconcile.plan.Plan.Obstacle;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.schema.Dn;
@@ -55,10 +57,34 @@ public final class Planner {
   private final Map<String, List<String>> settled = new HashMap<>();
   private final Map<String, Obstacle> obstacles = new LinkedHashMap<>();
 
-  private Planner() {}
+  private final UniquePlanner uniques;
 
+  private Planner(UniquePlanner uniques) {
+    this.uniques = uniques;
+  }
+
+  /** No entry gives up a unique value for the sake of one that a name or number then bars. */
   public static Plan plan(List<Standing> standings) {
-    Planner planner = new Planner();
+    Map<String, Obstacle> barred = new LinkedHashMap<>();
+    while (true) {
+      Plan plan = plan(standings, barred);
+      int before = barred.size();
+      for (Standing entry : standings) {
+        if (!entry.uniques().isEmpty()
+            && plan.obstacles().get(entry.uuid()) instanceof Obstacle obstacle
+            && obstacle.barsValues()) {
+          barred.putIfAbsent(entry.uuid(), obstacle);
+        }
+      }
+      if (barred.size() == before) {
+        return plan;
+      }
+    }
+  }
+
+  private static Plan plan(List<Standing> standings, Map<String, Obstacle> barred) {
+    Planner planner = new Planner(new UniquePlanner(standings, barred.keySet()));
+    planner.obstacles.putAll(barred);
     List<Standing> live = new ArrayList<>();
     for (Standing entry : standings) {
       if (entry.presence() == Presence.LIVE) {
@@ -71,7 +97,10 @@ public final class Planner {
       planner.planNumbers(number, live);
     }
     planner.deleted.values().forEach(planner::bringBack);
+    live.forEach(entry -> planner.leaveTakenValues(entry, entry.dn()));
+    planner.obstacles.putAll(barred);
     return new Plan(
+        planner.uniques.givenUp(),
         planner.amendedFirst,
         planner.numbers.values().stream().flatMap(each -> each.renumberings().stream()).toList(),
         parentsFirst(planner.returns),
@@ -175,6 +204,11 @@ public final class Planner {
 
   /** Plans the entry's return to a free place. Returns why it cannot come back, or empty. */
   private String put(Standing entry, Place place, Dn parent) {
+    for (UniqueValue value : uniques.refusedTo(entry)) {
+      if (value.fate() == Fate.NEEDED) {
+        return UniquePlanner.taken(value);
+      }
+    }
     List<Claim> refused = entry.claims().stream().filter(claim -> !canHaveWanted(claim)).toList();
     for (Claim claim : refused) {
       if (entry.presence() == Presence.GONE || !canKeepHeld(claim)) {
@@ -195,6 +229,7 @@ public final class Planner {
     }
     refused.forEach(
         claim -> obstruct(entry.uuid(), new Obstacle(dn, taken(claim), claim.held().isEmpty())));
+    leaveTakenValues(entry, dn);
     Set<String> set = new LinkedHashSet<>();
     changed.forEach(move -> set.add(move.number().type().name()));
     List<Rdn> names = List.of(Dn.of(entry.dn()).rdn(), Rdn.of(place.rdn()));
@@ -223,10 +258,19 @@ public final class Planner {
     return Objects.requireNonNull(numbers.get(claim.number()));
   }
 
+  private void leaveTakenValues(Standing entry, String dn) {
+    for (UniqueValue value : uniques.refusedTo(entry)) {
+      settle(entry, value.attribute());
+      obstruct(entry.uuid(), new Obstacle(dn, UniquePlanner.taken(value), false));
+    }
+  }
+
   private void settle(Standing entry, Claim claim) {
-    settled
-        .computeIfAbsent(entry.uuid(), _ -> new ArrayList<>(1))
-        .add(claim.number().type().name());
+    settle(entry, claim.number().type().name());
+  }
+
+  private void settle(Standing entry, String attribute) {
+    settled.computeIfAbsent(entry.uuid(), _ -> new ArrayList<>(1)).add(attribute);
   }
 
   private void obstruct(String uuid, Obstacle obstacle) {

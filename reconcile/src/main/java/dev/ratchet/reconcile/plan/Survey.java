@@ -22,6 +22,7 @@ import dev.ratchet.reconcile.api.Plans.Place;
 import dev.ratchet.reconcile.api.Plans.Presence;
 import dev.ratchet.reconcile.api.Plans.Reference;
 import dev.ratchet.reconcile.api.Plans.Standing;
+import dev.ratchet.reconcile.api.Plans.UniqueValue;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
 import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.reconcile.write.DeletedCopies;
@@ -33,6 +34,7 @@ import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what the {@link Planner} must know of the directory, for one request's copies. */
@@ -42,6 +44,7 @@ public final class Survey {
   private final Directory directory;
   private final DeletedCopies deleted;
   private final RecycleBin bin;
+  private final UniqueSurvey uniques;
   private final boolean withReferences;
 
   /** Only a {@link Foresight} needs the references. */
@@ -50,6 +53,11 @@ public final class Survey {
     this.directory = directory;
     deleted = new DeletedCopies(directory, copies);
     bin = new RecycleBin(directory);
+    uniques = new UniqueSurvey(directory);
+  }
+
+  public List<String> uniqueAttributes() {
+    return uniques.attributes();
   }
 
   /** Null for a live entry that bears on no other. */
@@ -59,7 +67,8 @@ public final class Survey {
     if (directory.get(copy.uuid) instanceof Entry live) {
       List<Claim> claims = claims(copy, live, policy);
       List<Reference> references = withReferences ? referencesFrom(live) : List.of();
-      return claims.isEmpty() && references.isEmpty()
+      List<UniqueValue> values = uniques.ofAmended(live, copy, policy);
+      return claims.isEmpty() && references.isEmpty() && values.isEmpty()
           ? null
           : new Standing(
               given.uuid(),
@@ -68,7 +77,8 @@ public final class Survey {
               live.dn().toString(),
               List.of(),
               claims,
-              references);
+              references,
+              values);
     }
     if (!policy.wholeEntries()) {
       return gone(given, copy, List.of(), List.of());
@@ -89,15 +99,25 @@ public final class Survey {
           kept.dn().toString(),
           places(given, kept),
           claims(copy, revived, policy),
-          references);
+          references,
+          Stream.concat(
+                  uniques.ofReturning(revived::values).stream(),
+                  uniques.ofAmended(revived, copy, policy).stream())
+              .toList());
     }
     return gone(given, copy, placesInCopy(given, copy.dn.rdn()), claims(copy, null, policy));
   }
 
-  private static Standing gone(
-      EntryCopy given, CopiedEntry copy, List<Place> places, List<Claim> claims) {
+  private Standing gone(EntryCopy given, CopiedEntry copy, List<Place> places, List<Claim> claims) {
     return new Standing(
-        given.uuid(), Presence.GONE, EntryId.NONE, copy.dn.toString(), places, claims, List.of());
+        given.uuid(),
+        Presence.GONE,
+        EntryId.NONE,
+        copy.dn.toString(),
+        places,
+        claims,
+        List.of(),
+        uniques.ofReturning(copy::values));
   }
 
   /** The name that it was deleted under comes first. A conflict's loser stays one anywhere. */

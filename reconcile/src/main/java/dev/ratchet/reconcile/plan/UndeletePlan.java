@@ -29,6 +29,7 @@ public final class UndeletePlan {
   /** The same entries, each with its problem. */
   public static DeletedEntries of(DeletedEntries chosen, Directory directory) {
     RecycleBin bin = new RecycleBin(directory);
+    UniqueSurvey uniques = new UniqueSurvey(directory);
     Map<String, String> problems = new HashMap<>();
     List<Standing> standings = new ArrayList<>();
     for (DeletedEntry entry : chosen.entries()) {
@@ -38,7 +39,8 @@ public final class UndeletePlan {
         Place place =
             Survey.place(
                 directory, key(item.parent()), item.parent(), Dn.of(entry.dn()).rdn(), true);
-        List<Claim> claims = claims(kept.undeletedAnywhere(), directory);
+        Entry revived = kept.undeletedAnywhere();
+        List<Claim> claims = claims(revived, directory);
         standings.add(
             new Standing(
                 key(entry.id()),
@@ -47,7 +49,8 @@ public final class UndeletePlan {
                 entry.dn(),
                 List.of(place),
                 claims,
-                List.of()));
+                List.of(),
+                uniques.ofReturning(revived::values)));
       } else {
         problems.put(key(entry.id()), RecycleBin.OUT_OF_REACH);
       }

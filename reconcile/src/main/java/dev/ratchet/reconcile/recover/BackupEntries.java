@@ -1,5 +1,7 @@
 package dev.ratchet.reconcile.recover;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Attribute;
@@ -19,6 +21,7 @@ import dev.ratchet.platform.Wording;
 import dev.ratchet.reconcile.api.EntryValue;
 import dev.ratchet.reconcile.api.Undo.CopiedValues;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
+import dev.ratchet.reconcile.plan.Holders;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
@@ -98,13 +101,19 @@ public final class BackupEntries {
     return Objects.requireNonNull(old.get(id)).uuid().toString();
   }
 
-  /** A copy with only its classes and its numbers. */
-  EntryCopy outline(long id) {
+  /** A copy with only its classes, its numbers and the attributes that are named. */
+  EntryCopy outline(long id, List<String> named) {
     Entry entry = Objects.requireNonNull(old.get(id));
     return copy(
         entry,
-        Stream.of(Types.OBJECT_CLASS, Types.UID_NUMBER, Types.GID_NUMBER)
-            .map(type -> CopiedValues.of(type.name(), entry.values(type.attr())))
+        Stream.concat(
+                Stream.of(Types.OBJECT_CLASS, Types.UID_NUMBER, Types.GID_NUMBER)
+                    .map(AttributeType::attr),
+                named.stream()
+                    .map(name -> old.schema().attr(name))
+                    .filter(attr -> entry.storedAttribute(attr) != null))
+            .distinct()
+            .map(attr -> CopiedValues.of(attr.name(), entry.values(attr)))
             .toList());
   }
 
@@ -151,6 +160,10 @@ public final class BackupEntries {
       CopiedValues all = CopiedValues.of(attribute.attr().name(), plain, uuids, late);
       if (attribute.attr().equals(BoundUrls.ATTR)) {
         all = all.waitingAs(new BoundUrls(new EntryFinder(old.published()))::bind);
+      } else if (type.equals(Types.MEMBER_UID)) {
+        all =
+            all.waitingAs(
+                uid -> String.join(" ", Holders.uuids(old, Types.UID, uid)).getBytes(UTF_8));
       }
       copied.add(
           refers

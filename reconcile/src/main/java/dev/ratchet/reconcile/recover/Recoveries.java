@@ -6,6 +6,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.recycle.RecycleBin;
+import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
@@ -18,6 +19,7 @@ import dev.ratchet.reconcile.api.Recovering;
 import dev.ratchet.reconcile.api.Refusal;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
 import dev.ratchet.reconcile.plan.Survey;
+import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.reconcile.write.DeletedCopies;
 import dev.ratchet.reconcile.write.MemberChanges;
 import dev.ratchet.reconcile.write.OperatorWrites;
@@ -33,6 +35,7 @@ import dev.ratchet.security.signin.ServiceKeys;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -67,7 +70,38 @@ public record Recoveries(Directory directory, OperatorWrites writes, BooleanSupp
     }
     // Again, since a tree delete may have begun meanwhile.
     Undeletes.requireSettledBin(directory);
-    return new Standings(standings);
+    return new Standings(standings, survey.uniqueAttributes());
+  }
+
+  @Override
+  public Results giveUp(Tasks request) {
+    return new Results(
+        Waves.run(request.tasks(), _ -> 0, this::storedBytes, task -> giveUp(task.copy())));
+  }
+
+  private Result giveUp(EntryCopy copy) {
+    if (!(directory.get(UUID.fromString(copy.uuid())) instanceof Entry live)) {
+      return new Result("", List.of(), "");
+    }
+    CopiedEntry going = new CopiedEntry(copy, directory, directory.schema(), _ -> true);
+    List<Mod> removals =
+        going.attributeNames().stream()
+            .map(attr -> new Mod(Mod.Kind.DELETE, attr, going.values(attr)))
+            .toList();
+    WriteResult result =
+        writes.reproduce(
+            new ParsedWrite.Modify(live.dn(), removals),
+            WriteOptions.ifStillNamed(Map.of(live.id(), live.dn())),
+            "recover");
+    return result.saved()
+        ? new Result("", going.attributeNames().stream().map(Attr::name).toList(), "")
+        : new Result("", List.of(), Undeletes.explain(result));
+  }
+
+  private int storedBytes(Task task) {
+    return directory.get(UUID.fromString(task.copy().uuid())) instanceof Entry live
+        ? live.storedBytes()
+        : 0;
   }
 
   @Override
@@ -123,10 +157,7 @@ public record Recoveries(Directory directory, OperatorWrites writes, BooleanSupp
         Waves.run(
             request.tasks(),
             _ -> 0,
-            task ->
-                directory.get(UUID.fromString(task.copy().uuid())) instanceof Entry live
-                    ? live.storedBytes()
-                    : 0,
+            this::storedBytes,
             task ->
                 terms.dryRun()
                     ? entry(task.copy(), terms, schema)

@@ -1,15 +1,21 @@
 package dev.ratchet.reconcile.undo;
 
+import dev.ratchet.directory.change.Name;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.ValueChange;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.Types;
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +41,17 @@ final class AttributePast {
   /** The values that earlier runs of the undo have written. */
   private final Set<ByteBuffer> putBack = new LinkedHashSet<>();
 
+  private final Meanings meanings;
+
+  /** By meaning, the spellings and stored forms that the events have had. */
+  private final Map<Object, Set<ByteBuffer>> spellings = new HashMap<>();
+
+  private final Map<ByteBuffer, Stamp> firstRemovals = new HashMap<>();
+
+  AttributePast(Meanings meanings) {
+    this.meanings = meanings;
+  }
+
   void byUndo(ValueChange change, Event event) {
     if (change.form() != ValueChange.Form.SECRET) {
       putBack.addAll(keys(change.after()));
@@ -46,18 +63,18 @@ final class AttributePast {
 
   /**
    * After the last event. An earlier run may have stored a value in another form than that had,
-   * with the same {@code meaning}. That is neither missing nor unwanted.
+   * with the same meaning. That is neither missing nor unwanted.
    */
-  void settle(Function<byte[], Object> meaning) {
-    if (putBack.isEmpty()) {
+  void settle() {
+    if (putBack.isEmpty() || !meanings.hasStoredForms()) {
       return;
     }
     Map<Object, List<byte[]>> missing =
-        toMake(true).stream().collect(Collectors.groupingBy(meaning));
+        toMake(true).stream().collect(Collectors.groupingBy(meanings::of));
     for (byte[] value : toMake(false)) {
       ByteBuffer newForm = ByteBuffer.wrap(value);
       if (putBack.contains(newForm)
-          && missing.get(meaning.apply(value)) instanceof List<byte[]> oldForms) {
+          && missing.get(meanings.of(value)) instanceof List<byte[]> oldForms) {
         authors.removeAll(keys(oldForms));
         authors.remove(newForm);
         wanted.put(newForm, true);
@@ -65,7 +82,8 @@ final class AttributePast {
     }
   }
 
-  void byAuthor(ValueChange change, Event event) {
+  void byAuthor(ValueChange recorded, Event event) {
+    ValueChange change = meanings.areMembers() ? asEdit(recorded) : recorded;
     voided = false;
     authorsFirst = authorsFirst == null ? event : authorsFirst;
     authorsLast = event;
@@ -76,9 +94,22 @@ final class AttributePast {
     }
     Set<ByteBuffer> before = keys(change.before());
     Set<ByteBuffer> after = keys(change.after());
-    // After another's replace, the author's server may have found values that were on their way
-    // out.
-    before.forEach(value -> wanted.putIfAbsent(value, !isWhole));
+    before.forEach(value -> firstRemovals.putIfAbsent(value, event.stamp()));
+    // After another's replace or respelling, the author's server may have found values that were on
+    // their way out.
+    Map<ByteBuffer, Boolean> found = new LinkedHashMap<>();
+    for (byte[] value : change.before()) {
+      List<ByteBuffer> known =
+          spellingsOf(value).stream()
+              .filter(wanted::containsKey)
+              .filter(
+                  spelling -> wanted.getOrDefault(spelling, false) || !authors.contains(spelling))
+              .toList();
+      found.put(ByteBuffer.wrap(value), !isWhole && known.isEmpty());
+      known.stream().filter(spelling -> wanted.getOrDefault(spelling, false)).forEach(before::add);
+    }
+    found.forEach(wanted::putIfAbsent);
+    change.after().forEach(this::spellingsOf);
     after.forEach(value -> wanted.putIfAbsent(value, false));
     boolean replaces = change.form() != ValueChange.Form.EDITED;
     isWhole |= replaces;
@@ -92,13 +123,41 @@ final class AttributePast {
     }
   }
 
+  /** Members merge one by one, so a replace does nothing to those that it keeps or has not seen. */
+  private static ValueChange asEdit(ValueChange change) {
+    Set<ByteBuffer> kept = keys(change.before());
+    kept.retainAll(change.form() == ValueChange.Form.REPLACED ? keys(change.after()) : Set.of());
+    UnaryOperator<List<byte[]>> rest =
+        values -> values.stream().filter(value -> !kept.contains(ByteBuffer.wrap(value))).toList();
+    return new ValueChange(
+        change.attribute(),
+        ValueChange.Form.EDITED,
+        rest.apply(change.before()),
+        rest.apply(change.after()));
+  }
+
   void byOther(ValueChange change, Event event) {
     boolean overrules;
     othersLast = event;
+    Set<ByteBuffer> written = new LinkedHashSet<>();
+    change.before().forEach(value -> written.addAll(spellingsOf(value)));
+    change.after().forEach(value -> written.addAll(spellingsOf(value)));
     if (change.form() == ValueChange.Form.EDITED && !corrects(change)) {
-      keys(change.before()).forEach(value -> wanted.put(value, false));
-      overrules = authors.removeAll(keys(change.before()));
-      overrules |= authors.removeAll(keys(change.after()));
+      written.forEach(value -> wanted.put(value, false));
+      overrules = authors.removeAll(written);
+    } else if (meanings.areMembers()) {
+      // What the author did unseen still stands against the list, and is still to be undone.
+      Set<ByteBuffer> listed = new HashSet<>();
+      change.after().forEach(value -> listed.addAll(spellingsOf(value)));
+      overrules =
+          authors.removeIf(value ->
+              change.form() == ValueChange.Form.RELISTED
+                  || (wanted.getOrDefault(value, false)
+                      ? !listed.contains(value)
+                      : written.contains(value)));
+      written.removeAll(authors);
+      wanted.keySet().retainAll(authors);
+      written.forEach(value -> wanted.put(value, false));
     } else {
       overrules = !authors.isEmpty() || form != ValueChange.Form.EDITED;
       wanted.clear();
@@ -108,6 +167,40 @@ final class AttributePast {
     }
     keys(change.after()).forEach(value -> wanted.put(value, true));
     overruledBy = overrules ? event : overruledBy;
+  }
+
+  /** Notes this one among them. */
+  private Set<ByteBuffer> spellingsOf(byte[] value) {
+    Set<ByteBuffer> all =
+        spellings.computeIfAbsent(meanings.of(value), _ -> new LinkedHashSet<>(2));
+    all.add(ByteBuffer.wrap(value));
+    return all;
+  }
+
+  /**
+   * After a change that is nobody's word, the events so far no longer say what the author found.
+   */
+  void trustAuthorsServer() {
+    if (authorsFirst == null && !meanings.type().equals(Types.MEMBER_END)) {
+      wanted.clear();
+      isWhole = false;
+    }
+  }
+
+  /** The values of that name stay out, if the author has removed them. */
+  void giveUp(Name name) {
+    for (byte[] value : toMake(true)) {
+      if (meanings.isPartOf(name, value)) {
+        wanted.put(ByteBuffer.wrap(value), false);
+        authors.remove(ByteBuffer.wrap(value));
+      }
+    }
+  }
+
+  /** When the author first took out a value that is to come back. */
+  Stamp removal(byte[] value) {
+    return firstRemovals.getOrDefault(
+        ByteBuffer.wrap(value), Objects.requireNonNull(authorsFirst).stamp());
   }
 
   /** Many clients replace an only value by deleting it and adding another. */

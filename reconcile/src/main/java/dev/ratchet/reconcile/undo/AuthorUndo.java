@@ -44,6 +44,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -147,11 +148,26 @@ public final class AuthorUndo {
         LongStream.of(entries)
             .filter(id -> !givenUp.contains(id) && (!moves.moves(id) || moves.isLive(id)))
             .toArray();
+    OtherEntries others = othersAfter(renumberings);
     inWaves(
         "Gone through the values of",
         staying.length,
         at -> staying[at],
-        (_, subject) -> giveValues(subject));
+        (_, subject) -> giveValues(subject, others));
+  }
+
+  private OtherEntries othersAfter(List<Plans.Renumbering> renumberings) {
+    EntryEvents events = new EntryEvents(writes.history(), writes.undone(), directory.schema());
+    return new OtherEntries(
+        directory,
+        moves,
+        unique,
+        new UidTakers(directory, events, moves),
+        renumberings.stream()
+            .flatMap(step -> step.moves().stream())
+            .collect(
+                Collectors.groupingBy(
+                    Plans.Move::number, Collectors.mapping(Plans.Move::uuid, Collectors.toSet()))));
   }
 
   private void findEntries(Ids ids, Ids bearingOnOthers) {
@@ -333,6 +349,11 @@ public final class AuthorUndo {
               ? List.of()
               : List.of(line(Undoing.Kind.UNDONE, move.id(), describe(move)));
         });
+    // An entry that cannot have its old name still gets its values, and loses the author's
+    // password.
+    wave.stream()
+        .filter(move -> move.from() != null && move.to() != null)
+        .forEach(move -> givenUp.remove(move.id()));
   }
 
   private String describe(Move move) {
@@ -360,7 +381,7 @@ public final class AuthorUndo {
     }
   }
 
-  private List<Line> giveValues(Subject subject) throws LDAPException {
+  private List<Line> giveValues(Subject subject, OtherEntries others) throws LDAPException {
     long id = subject.entry().id();
     EntryPast past = subject.past();
     List<Line> lines = new ArrayList<>(1);
@@ -371,12 +392,7 @@ public final class AuthorUndo {
     }
     ValueUndo plan =
         new ValueUndo(
-            subject,
-            directory,
-            moves,
-            unique,
-            heardEverySite,
-            writes.writes().security().timeMillis());
+            subject, directory, others, heardEverySite, writes.writes().security().timeMillis());
     if (!liftsBars) {
       plan.keepBars();
     }

@@ -14,7 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** How one entry would stand without the author's changes, by its events in a span of time. */
@@ -23,6 +24,9 @@ final class EntryPast {
 
   private final Map<String, AttributePast> attributes =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  private final Function<String, Meanings> meanings;
+  private final PasswordOrigins passwords;
 
   /** The author's first add, delete or undelete since anyone else's. */
   private Event.@Nullable Kind firstOfLife;
@@ -40,16 +44,19 @@ final class EntryPast {
    * Stamps give the order in which servers merge changes. What servers do by themselves is nobody's
    * word. An earlier undo of all or some of the same changes counts as the author's own work, since
    * what it put back may be unwanted by now.
-   *
-   * @param meaning is equal for all stored forms of one value of an attribute
    */
-  EntryPast(List<Event> events, Query undone, BiFunction<String, byte[], Object> meaning) {
+  EntryPast(List<Event> events, Query undone, Function<String, Meanings> meanings) {
+    this.meanings = meanings;
+    passwords = new PasswordOrigins(events, undone);
     UndoSpan span = UndoSpan.of(undone);
     for (Event event : events.stream().sorted(Comparator.comparing(Event::stamp)).toList()) {
+      if (event.kind() == Event.Kind.UNDELETE) {
+        // It may have given the entry another name or number, and does not say so.
+        name = renamed ? name : null;
+        attributes.values().forEach(AttributePast::trustAuthorsServer);
+      }
       if (event.author().isServer()) {
-        valuesOf(event).stream()
-            .filter(change -> change.attribute().equals(Types.MEMBER_END.name()))
-            .forEach(change -> attribute(change).lapse(change.before()));
+        valuesOf(event).forEach(this::byServer);
       } else if (span.includes(UndoSpan.of(event.author().command()))) {
         byAuthor(event);
         valuesOf(event).forEach(change -> attribute(change).byUndo(change, event));
@@ -61,12 +68,26 @@ final class EntryPast {
         byOther(event);
       }
     }
-    attributes.forEach((attribute, past) -> past.settle(value -> meaning.apply(attribute, value)));
+    attributes.values().forEach(AttributePast::settle);
+  }
+
+  private void byServer(ValueChange change) {
+    if (change.attribute().equals(Types.MEMBER_END.name())) {
+      attribute(change).lapse(change.before());
+    } else {
+      attribute(change).trustAuthorsServer();
+    }
+  }
+
+  PasswordOrigins passwords() {
+    return passwords;
   }
 
   static boolean isUndone(Event event, Query undone) {
     AuthorFilter author = Objects.requireNonNull(undone.author());
-    return author.matches(event.author()) && event.stamp().timeMillis() <= undone.untilMillis();
+    return author.matches(event.author())
+        && event.stamp().timeMillis() >= undone.sinceMillis()
+        && event.stamp().timeMillis() <= undone.untilMillis();
   }
 
   /** The first change of an idle limit only writes down the start that the limit had already. */
@@ -109,6 +130,9 @@ final class EntryPast {
     switch (event.kind()) {
       case ADD, DELETE, UNDELETE -> firstOfLife = null;
       case RENAME -> {
+        if (renamed && name instanceof Name former && deletesOldName(event)) {
+          attributes.values().forEach(past -> past.giveUp(former));
+        }
         renamedBy = renamed ? event : renamedBy;
         name = event.newName();
         renamed = false;
@@ -121,12 +145,25 @@ final class EntryPast {
         .forEach(change -> attribute(change).byOther(change, event));
   }
 
+  /** Without the author, such a rename would have deleted the values of the former name. */
+  private boolean deletesOldName(Event rename) {
+    Name old = Objects.requireNonNull(rename.oldName());
+    return rename.values().stream()
+        .anyMatch(change -> {
+          Predicate<byte[]> naming =
+              value -> meanings.apply(change.attribute()).isPartOf(old, value);
+          return change.before().stream().anyMatch(naming)
+              && change.after().stream().noneMatch(naming);
+        });
+  }
+
   private static List<ValueChange> valuesOf(Event event) {
     return event.kind() == Event.Kind.MEMBERSHIP ? List.of() : event.values();
   }
 
   private AttributePast attribute(ValueChange change) {
-    return attributes.computeIfAbsent(change.attribute(), _ -> new AttributePast());
+    return attributes.computeIfAbsent(
+        change.attribute(), attribute -> new AttributePast(meanings.apply(attribute)));
   }
 
   Map<String, AttributePast> attributes() {

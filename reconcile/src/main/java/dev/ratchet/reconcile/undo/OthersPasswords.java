@@ -9,8 +9,9 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * The passwords that stay when someone else has written an account's after the author. The history
- * cannot tell a replace from a change that left the author's, but each password has its date.
+ * The passwords that stay when someone else has written an account's after the author, going by
+ * their dates. It is only for changes from before format 5, which {@link PasswordOrigins} cannot
+ * trace.
  *
  * @param doubtful whether one stays that has the date of both their writes, as another had
  */

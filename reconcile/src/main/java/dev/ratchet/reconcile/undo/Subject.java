@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.Name;
-import dev.ratchet.directory.entry.BoundUrls;
+import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.state.AttributeState;
@@ -17,19 +17,17 @@ import dev.ratchet.history.Event;
 import dev.ratchet.history.EventText;
 import dev.ratchet.history.History;
 import dev.ratchet.history.Query;
-import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.reconcile.api.Plans;
 import dev.ratchet.reconcile.plan.MovePlanner;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,26 +47,16 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past) {
       Query undone,
       PosixJoins joins) {
     if (!stampsOf(entry.state())
-        .allMatch(stamp ->
-            stamp.timeMillis() < undone.sinceMillis()
-                || stamp.origin().equals(RunId.IMPORT)
-                || history.holds(stamp))) {
+        .allMatch(stamp -> EntryEvents.precedes(stamp, undone) || history.holds(stamp))) {
       return null;
     }
-    List<Event> events = new ArrayList<>();
-    var _ =
-        history.forEach(
-            new Query(entry.id(), null, undone.sinceMillis(), Long.MAX_VALUE, ""), events::add);
+    Schema schema = directory.schema();
+    EntryEvents recorded = new EntryEvents(history, undone, schema);
+    List<Event> events = recorded.since(entry.id());
+    events.addAll(recorded.before(entry.id(), events));
     EventText text = new EventText(directory);
-    BiFunction<String, byte[], Object> meaning =
-        (attribute, value) -> {
-          AttributeType type = directory.schema().attr(attribute).type();
-          return type.holdsNames() || type.equals(BoundUrls.ATTR.type())
-              ? List.of(
-                  text.entryIn(type, value),
-                  directory.schema().identity(type, text.shown(type, value)))
-              : ByteBuffer.wrap(value);
-        };
+    Function<String, Meanings> meaning =
+        attribute -> new Meanings(schema.attr(attribute).type(), schema, text);
     EntryPast past = new EntryPast(events, undone, meaning);
     if (past.wouldBeDeleted() && past.usedBy() == null && events.addAll(joins.of(entry))) {
       past = new EntryPast(events, undone, meaning);
@@ -144,5 +132,22 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past) {
     return past.attributes().get(type.name()) instanceof AttributePast values
         ? values.toMake(present)
         : List.of();
+  }
+
+  /** Its values, in the form in which the history has them. */
+  List<byte[]> stored(Attr attr) {
+    return attr.type().equals(Types.MEMBER_END) || Bars.mayRestOnCopy(attr)
+        ? entry.values(attr)
+        : underAnyName(attr).flatMap(state -> state.values().stream()).toList();
+  }
+
+  long version(Attr attr) {
+    return underAnyName(attr).mapToLong(AttributeState::version).max().orElse(0);
+  }
+
+  /** A record keeps values under what was then their type's first name. */
+  private Stream<AttributeState> underAnyName(Attr attr) {
+    return entry.state().attributes().stream()
+        .filter(state -> entry.schema().attr(state.name()).equals(attr));
   }
 }

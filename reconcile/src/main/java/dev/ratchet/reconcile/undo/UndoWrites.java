@@ -125,12 +125,23 @@ record UndoWrites(
     WriteOptions options = WriteOptions.ifStillNamed(Map.of(parent.id(), parent.dn()));
     if (subject.tombstone() != null) {
       save(new ParsedWrite.Undelete(dn, entry.id(), formerNumbers(subject), true), options);
+      // An undelete keeps the spelling of the name under which the entry was deleted.
+      if (directory.get(entry.id()) instanceof Entry back
+          && back.dn().equals(dn)
+          && !back.name().rdn().equals(to.rdn())) {
+        rename(back, dn, subject, options);
+      }
     } else {
-      save(
-          new ParsedWrite.Rename(entry.dn(), dn, !hadValuesOfName(subject)),
-          options.unlessChanged(List.of(entry)).backdated(Long.MAX_VALUE));
+      rename(entry, dn, subject, options);
     }
     return true;
+  }
+
+  private void rename(Entry entry, Dn dn, Subject subject, WriteOptions options)
+      throws LDAPException {
+    save(
+        new ParsedWrite.Rename(entry.dn(), dn, !hadValuesOfName(subject)),
+        options.unlessChanged(List.of(entry)).backdated(Long.MAX_VALUE));
   }
 
   private static Map<Attr, List<byte[]>> formerNumbers(Subject subject) {
@@ -194,6 +205,18 @@ record UndoWrites(
   }
 
   void edit(Entry entry, ValueUndo plan) throws LDAPException {
+    try {
+      editAll(entry, plan);
+    } catch (LDAPException refused) {
+      if (WORTH_ANOTHER_TRY.contains(refused.getResultCode()) || !plan.keepOnlyWhatShutsOut()) {
+        throw refused;
+      }
+      plan.problems.add(Undeletes.explain(WriteResult.refused(refused, 0)));
+      editAll(entry, plan);
+    }
+  }
+
+  private void editAll(Entry entry, ValueUndo plan) throws LDAPException {
     plan.names.put(entry.id(), entry.dn());
     if (dryRun) {
       rehearse(entry, plan.mods);

@@ -3,7 +3,9 @@ package dev.ratchet.reconcile.undo;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
+import dev.ratchet.reconcile.plan.Holders;
 import dev.ratchet.reconcile.plan.MovePlanner;
+import dev.ratchet.reconcile.plan.SchemaCheck;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.security.policy.Configuration;
@@ -20,9 +22,6 @@ import java.util.stream.LongStream;
  * for any thread.
  */
 final class UniqueHolders {
-  /** More than one is a clash from a cut. */
-  private static final int MOST_HOLDERS = 16;
-
   private record Held(long holder, Attr attr, ByteBuffer identity) {}
 
   private final Directory directory;
@@ -65,7 +64,7 @@ final class UniqueHolders {
         if (!holder.past().wasAddedByAuthor()
             && wanted.contains(held(holder.entry().id(), type.attr(), value))) {
           mods.add(new Mod(Mod.Kind.DELETE, type.attr(), List.of(value)));
-          if (ValueUndo.refusalOf(holder.entry(), mods) != null) {
+          if (SchemaCheck.refusalOf(holder.entry(), mods) != null) {
             mods.removeLast();
           }
         }
@@ -91,8 +90,7 @@ final class UniqueHolders {
   }
 
   private LongStream others(Entry entry, Attr attr, byte[] value) {
-    return LongStream.of(directory.holding(attr.type(), value, MOST_HOLDERS))
-        .filter(holder -> holder != entry.id());
+    return Holders.of(directory, attr.type(), value).filter(holder -> holder != entry.id());
   }
 
   private Held held(long holder, Attr attr, byte[] value) {

@@ -2,7 +2,6 @@ package dev.ratchet.reconcile.undo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
@@ -10,9 +9,9 @@ import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.entry.ControlFlags;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.NamedValues;
+import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.directory.state.MemberEnd;
 import dev.ratchet.directory.state.MemberLink;
@@ -20,18 +19,19 @@ import dev.ratchet.directory.write.PosixNumber;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.EventText;
 import dev.ratchet.platform.Wording;
+import dev.ratchet.reconcile.api.EntryValue;
 import dev.ratchet.reconcile.plan.MovePlanner;
+import dev.ratchet.reconcile.plan.SchemaCheck;
 import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.BarAttributes;
 import dev.ratchet.security.policy.BoundValues;
-import dev.ratchet.security.policy.ModifiedValues;
-import dev.ratchet.security.policy.SignInTerms;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -51,9 +51,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The edits that give one entry the values that it would have without the author. */
 final class ValueUndo {
-  /** For an entry whose class requires a password. No password matches it. */
-  private static final byte[] VOID = "{VOID}".getBytes(UTF_8);
-
   private static final int MEMBERS_A_WRITE = 10_000;
 
   /** One write, and the highest version that it overwrites. */
@@ -86,6 +83,7 @@ final class ValueUndo {
   private final Directory directory;
   private final MovePlanner moves;
   private final UniqueHolders unique;
+  private final OtherEntries others;
 
   private final EventText text;
   private final EndUndo ends;
@@ -93,22 +91,22 @@ final class ValueUndo {
   ValueUndo(
       Subject subject,
       Directory directory,
-      MovePlanner moves,
-      UniqueHolders unique,
+      OtherEntries others,
       boolean heardEverySite,
       long nowMillis) {
-    this.unique = unique;
+    this.others = others;
+    unique = others.unique();
     this.heardEverySite = heardEverySite;
     this.subject = subject;
     this.directory = directory;
-    this.moves = moves;
+    moves = others.moves();
 
     entry = subject.entry();
     text = new EventText(directory);
     ends = new EndUndo(subject, directory, nowMillis);
     subject.past().attributes().forEach((name, past) -> plan(directory.schema().attr(name), past));
     keepIdleStart();
-    dropWhatTheSchemaRefuses();
+    dropWhatWouldBeRefused();
   }
 
   /** A limit that came back without its start would count from now, and wake the dormant. */
@@ -122,27 +120,20 @@ final class ValueUndo {
   }
 
   private void plan(Attr attr, AttributePast past) {
-    if (past.isAuthorsSecret() && ReadAccess.declaredSecret(attr.type())) {
-      if (hasLostFactor(attr, past)) {
-        problems.add(
-            "cannot put back "
-                + attr
-                + ", so the password alone may sign in; use ratchet recover --attribute "
-                + attr);
-      } else {
-        voidSecret(attr, List.of());
-      }
-    } else if (attr.equals(Types.USER_PASSWORD.attr())
-        && past.authorsLast() != null
-        && past.othersLast() != null) {
-      OthersPasswords others = OthersPasswords.among(stored(attr), entry, past);
-      voidSecret(attr, others.values());
-      if (others.doubtful()) {
-        problems.add("left a " + attr + " that may be the author's; set a new one");
-      }
-    } else if (subject.past().wasAddedByAuthor()) {
+    boolean isSecret = new SecretUndo(subject, mods, left, problems).plan(attr, past);
+    if (subject.past().wasAddedByAuthor()) {
       return;
-    } else if (past.isAuthorsSecret()) {
+    }
+    if (!isSecret) {
+      putBack(attr, past);
+    }
+    if (past.overruledBy() instanceof Event later) {
+      left.add("kept the change of " + attr + " " + byWhom(later, text));
+    }
+  }
+
+  private void putBack(Attr attr, AttributePast past) {
+    if (past.isAuthorsSecret()) {
       problems.add("left " + attr + ", whose old values may have been secret; use ratchet recover");
     } else if (past.lacksOldValues()) {
       problems.add(
@@ -152,9 +143,6 @@ final class ValueUndo {
       planMembers(attr, kind, past, false);
     } else if (attr.type().userModifiable() && !isRenumbered(attr)) {
       planValues(attr, past);
-    }
-    if (past.overruledBy() instanceof Event later && !subject.past().wasAddedByAuthor()) {
-      left.add("kept the change of " + attr + " " + byWhom(later, text));
     }
   }
 
@@ -183,31 +171,6 @@ final class ValueUndo {
     return String.join(", and ", parts);
   }
 
-  /** Any other secret lets nobody in once it is gone. */
-  private boolean hasLostFactor(Attr attr, AttributePast past) {
-    return SignInTerms.isSecretFactor(attr.type())
-        && stored(attr).isEmpty()
-        && !past.wasVoided()
-        && !subject.past().wasAddedByAuthor();
-  }
-
-  private void voidSecret(Attr attr, List<byte[]> spared) {
-    List<byte[]> held = usable(stored(attr));
-    if (held.size() > usable(spared).size()) {
-      Mod removal = new Mod(Mod.Kind.REPLACE, attr, usable(spared));
-      mods.add(
-          refusalOf(entry, List.of(removal)) == null
-              ? removal
-              : new Mod(Mod.Kind.REPLACE, attr, List.of(VOID)));
-    } else if (held.isEmpty()) {
-      left.add(attr + " stays voided, since an old one is never put back");
-    }
-  }
-
-  private static List<byte[]> usable(List<byte[]> secrets) {
-    return secrets.stream().filter(value -> !Arrays.equals(value, VOID)).toList();
-  }
-
   private boolean isRenumbered(Attr attr) {
     return Stream.of(PosixNumber.values())
         .anyMatch(number ->
@@ -217,7 +180,8 @@ final class ValueUndo {
   }
 
   private void planValues(Attr attr, AttributePast past) {
-    Set<ByteBuffer> held = stored(attr).stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
+    Set<ByteBuffer> held =
+        subject.stored(attr).stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
     List<byte[]> removed =
         shown(
             attr,
@@ -296,11 +260,29 @@ final class ValueUndo {
   /** Takes out the edits that would lift a bar, and lists them. */
   void keepBars() {
     for (Attr attr : mods.stream().map(Mod::attr).distinct().toList()) {
-      if (BarAttributes.lifts(attr.type(), entry.values(attr), after(entry, attr, mods))) {
+      if (BarAttributes.lifts(
+          attr.type(), entry.values(attr), SchemaCheck.after(entry, attr, mods))) {
         mods.removeIf(mod -> mod.attr().equals(attr));
         left.add("left the bar in " + attr + "; --lift-bars lifts it");
       }
     }
+  }
+
+  /**
+   * After a refusal, keeps only the edits that shut someone out, which must not wait for the
+   * others. False if that leaves nothing new to try.
+   */
+  boolean keepOnlyWhatShutsOut() {
+    List<Mod> all = List.copyOf(mods);
+    boolean dropped =
+        mods.removeIf(mod ->
+            !ReadAccess.declaredSecret(mod.attr().type())
+                && !BarAttributes.lifts(
+                    mod.attr().type(),
+                    SchemaCheck.after(entry, mod.attr(), all),
+                    entry.values(mod.attr())));
+    dropped |= memberParts.removeIf(part -> part.mods.getFirst().kind() == Mod.Kind.ADD);
+    return dropped && !(mods.isEmpty() && memberParts.isEmpty());
   }
 
   /** The {@link #mods}, the newest first. A part that the schema would refuse joins the next. */
@@ -309,17 +291,17 @@ final class ValueUndo {
         mods.stream()
             .collect(
                 Collectors.groupingBy(
-                    mod -> entry.version(mod.attr().name()), TreeMap::new, Collectors.toList()));
+                    mod -> subject.version(mod.attr()), TreeMap::new, Collectors.toList()));
     List<Part> parts = new ArrayList<>(1);
     List<Mod> taken = new ArrayList<>();
     int written = 0;
     for (List<Mod> next : byVersion.descendingMap().values()) {
       taken.addAll(next);
-      if (taken.size() == mods.size() || (!heardEverySite && refusalOf(entry, taken) == null)) {
+      if (taken.size() == mods.size() || (!heardEverySite && refusalOf(taken) == null)) {
         parts.add(
             new Part(
                 List.copyOf(taken.subList(written, taken.size())),
-                entry.version(taken.get(written).attr().name())));
+                subject.version(taken.get(written).attr())));
         written = taken.size();
       }
     }
@@ -333,6 +315,13 @@ final class ValueUndo {
         left.add(
             "left out %s, whose time is up"
                 .formatted(new String(text.shown(attr.type(), value), UTF_8)));
+      } else if (present
+          && kind == MemberKind.MEMBER_UID
+          && !entry.hasMemberName(kind, attr.type().normalize(value))
+          && others.uidTakers().hasPassedOn(value, past.removal(value))) {
+        left.add(
+            "left out the %s %s, which a newer account has"
+                .formatted(attr, new String(value, UTF_8)));
       } else if (versionIfDue(attr, kind, value, present) instanceof Long version) {
         byVersion.computeIfAbsent(version, _ -> new ArrayList<>(1)).add(value);
       }
@@ -356,6 +345,14 @@ final class ValueUndo {
   /** Null unless a member value is the other way, and nobody has stamped it since the author. */
   private @Nullable Long versionIfDue(Attr attr, MemberKind kind, byte[] value, boolean present) {
     byte[] key = attr.type().normalize(value);
+    if (UidValue.of(kind, value) != null) {
+      // It has no link, and its stored form has the name that its entry had then.
+      byte[] shown = text.shown(attr.type(), value);
+      boolean held =
+          entry.hasValue(
+              new Filter.Equal(attr, shown, attr.type().normalize(shown), Dn.parseOrNull(shown)));
+      return present == held ? null : subject.past().authorsLastVersion();
+    }
     long id = text.entryIn(attr.type(), value);
     EntryState member =
         directory.get(id) instanceof Entry live
@@ -383,17 +380,20 @@ final class ValueUndo {
     int leftOut = 0;
     for (byte[] value : stored.filter(each -> !isPartOfName(attr, each)).toList()) {
       long id = text.entryIn(attr.type(), value);
-      // Written again, a value that was older than its entry could give that a right.
+      // Written again, a value that was older than its entry could give that a right. One with a
+      // UID gives none.
       if (id != EntryId.NONE
           && (!moves.isLive(id)
               || (added
                   && BoundValues.ATTRIBUTES.contains(attr)
+                  && EntryValue.partsOf(attr, value).uid().isEmpty()
                   && !BoundValues.isBound(attr, value, directory)))) {
         leftOut++;
         continue;
       }
       values.add(text.shown(attr.type(), value));
-      if (id != EntryId.NONE && Dn.parseOrNull(values.getLast()) instanceof Dn dn) {
+      if (id != EntryId.NONE
+          && Dn.parseOrNull(EntryValue.partsOf(attr, values.getLast()).name()) instanceof Dn dn) {
         names.put(id, dn);
       }
     }
@@ -413,16 +413,19 @@ final class ValueUndo {
   }
 
   /** Someone's later value may need a class that the author added. */
-  private void dropWhatTheSchemaRefuses() {
-    if (mods.isEmpty() || refusalOf(entry, mods) == null) {
+  private void dropWhatWouldBeRefused() {
+    if (mods.isEmpty() || refusalOf(mods) == null) {
       return;
+    }
+    if (others.takenNumber(entry, mods) instanceof String taken) {
+      problems.add(taken);
     }
     Map<Attr, List<Mod>> byAttribute =
         mods.stream()
             .collect(Collectors.groupingBy(Mod::attr, LinkedHashMap::new, Collectors.toList()));
     mods.clear();
     byAttribute.forEach((attr, edits) -> {
-      if (refusalOf(entry, Stream.concat(mods.stream(), edits.stream()).toList())
+      if (refusalOf(Stream.concat(mods.stream(), edits.stream()).toList())
           instanceof String refusal) {
         problems.add("left " + attr + ": " + refusal);
       } else {
@@ -431,36 +434,9 @@ final class ValueUndo {
     });
   }
 
-  static @Nullable String refusalOf(Entry entry, List<Mod> edits) {
-    Map<Attr, List<byte[]>> before = new HashMap<>();
-    entry.attributes().forEach(attribute -> before.put(attribute.attr(), attribute.values()));
-    Map<Attr, List<byte[]>> after = new HashMap<>(before);
-    for (Mod mod : edits) {
-      after.put(mod.attr(), after(entry, mod.attr(), edits));
-    }
-    try {
-      entry.schema().checkChange(entry.dn().rdn(), before, after);
-      return null;
-    } catch (LDAPException refused) {
-      return String.valueOf(refused.getMessage());
-    }
-  }
-
-  private static List<byte[]> after(Entry entry, Attr attr, List<Mod> edits) {
-    try {
-      return ModifiedValues.after(entry, attr, edits);
-    } catch (LDAPException e) {
-      throw new IllegalStateException(e.getMessage(), e);
-    }
-  }
-
-  /** In the form in which the history has them. */
-  private List<byte[]> stored(Attr attr) {
-    if (attr.type().equals(Types.MEMBER_END)) {
-      return entry.values(attr);
-    }
-    return entry.state().attribute(attr.name()) instanceof AttributeState state
-        ? state.values()
-        : List.of();
+  private @Nullable String refusalOf(List<Mod> edits) {
+    return SchemaCheck.refusalOf(entry, edits) instanceof String refusal
+        ? refusal
+        : others.takenNumber(entry, edits);
   }
 }

@@ -23,64 +23,35 @@ import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.SubtreeChoice;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
-import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.directory.write.fixture.WritableStore;
-import dev.ratchet.reconcile.api.Plans.Renumbering;
-import dev.ratchet.reconcile.api.Plans.Standings;
-import dev.ratchet.reconcile.api.Recovering;
 import dev.ratchet.reconcile.plan.UndeletePlan;
 import dev.ratchet.reconcile.plan.ValuePlan;
-import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Times;
-import dev.ratchet.security.Security;
-import dev.ratchet.security.hashing.SiteHelp;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Whole recoveries. Each is first tried as a dry run, which must say what the real one says. */
-class RecoveryTest extends TwoStores {
-  private static final String BASE = "o=h";
+/** Whole recoveries. */
+class RecoveryTest extends RecoveryFixture {
   private static final String ICU = "ou=icu,o=h";
   private static final String PANEL = "cn=panel,o=h";
   private static final String UID = "#'01'B";
   private static final String LOST = "cn=LostAndFound,o=h";
   private static final WriteOptions TREE = new WriteOptions(null, false, false, false, true);
-
-  private Security security;
-  private WritableStore backup;
-  private boolean hearsEverySite = true;
-  private Runnable beforeRenumbering = () -> {};
-
-  @BeforeEach
-  void openSecurity() {
-    security = new Security(east.directory, east.writer, east.core, SiteHelp.NONE, null);
-  }
-
-  @AfterEach
-  void close() throws IOException {
-    security.close();
-    backup.close();
-  }
 
   @Test
   void membersComeBackWithTheirEnds() throws Exception {
@@ -97,13 +68,6 @@ class RecoveryTest extends TwoStores {
     assertThat(east.values(NURSES, "member")).contains(BOB);
     east.core.pass(7_200_000);
     assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
-  }
-
-  private void asOperator(String ldif) throws Exception {
-    east.core.pass(1000);
-    assertThat(
-            security.write(security.operator(), east.parse(ldif), WriteOptions.NONE).join().code())
-        .isEqualTo(ResultCode.SUCCESS);
   }
 
   private void nurseForAnHour(String dn) throws Exception {
@@ -710,71 +674,6 @@ class RecoveryTest extends TwoStores {
     east.core.pass(1000);
     east.core.originate(
         new Op.Delete(new RecycleBin(east.directory).withUuid(uuid.toString()).id()));
-  }
-
-  private void backUp() throws Exception {
-    backup = new WritableStore(folder, 3, east);
-  }
-
-  private List<String> recover(String... names) throws IOException {
-    int changes = east.core.journal().size();
-    List<String> foreseen = run(true, List.of(), names);
-    assertThat(east.core.journal()).hasSize(changes);
-    List<String> done = run(false, List.of(), names);
-    // A live orphan is listed where it lies, and leaves LostAndFound once its parent is back.
-    UnaryOperator<String> withoutParent = line -> line.replaceFirst(",.*o=h: ", ": ");
-    assertThat(foreseen)
-        .map(withoutParent)
-        .containsExactlyInAnyOrderElementsOf(done.stream().map(withoutParent).toList());
-    return done;
-  }
-
-  /** A line for each entry that has changed or has a problem, which follows a "!". */
-  private List<String> run(boolean dryRun, List<String> attributes, String... names)
-      throws IOException {
-    east.core.pass(1000);
-    BackupEntries entries = new BackupEntries(backup.directory);
-    List<String> lines = new ArrayList<>();
-    new Recovery(entries, server(), attributes, dryRun)
-        .run(
-            entries.choose(List.of(names), names[0].equals(BASE)),
-            outcome -> {
-              String problem = outcome.problem().isEmpty() ? "" : " ! " + outcome.problem();
-              if (!(outcome.done() + problem).isEmpty()) {
-                lines.add(outcome.dn() + ": " + (outcome.done() + problem).strip());
-              }
-            });
-    return lines.stream().sorted().toList();
-  }
-
-  private Recovering server() {
-    Recoveries real =
-        new Recoveries(
-            east.directory,
-            new OperatorWrites(security, security.operator(), Requester.STEADFAST),
-            () -> hearsEverySite);
-    return new Recovering() {
-      @Override
-      public Standings survey(Tasks request) {
-        return real.survey(request);
-      }
-
-      @Override
-      public Result renumber(Renumbering request) {
-        beforeRenumbering.run();
-        return real.renumber(request);
-      }
-
-      @Override
-      public Results bringBack(Tasks request) {
-        return real.bringBack(request);
-      }
-
-      @Override
-      public Results amend(Tasks request) {
-        return real.amend(request);
-      }
-    };
   }
 
   private Op gid(String dn, int number) {

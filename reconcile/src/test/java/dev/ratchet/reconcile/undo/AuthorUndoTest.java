@@ -22,23 +22,16 @@ import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
-import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.history.AuthorFilter;
 import dev.ratchet.history.EventText;
-import dev.ratchet.history.History;
-import dev.ratchet.history.HistoryStore;
-import dev.ratchet.history.Page;
 import dev.ratchet.history.Query;
 import dev.ratchet.history.ShownChange;
 import dev.ratchet.history.ValueChange;
-import dev.ratchet.model.Change;
-import dev.ratchet.model.Stamp;
-import dev.ratchet.reconcile.api.Undoing;
+import dev.ratchet.model.Format;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Times;
@@ -46,8 +39,6 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.security.policy.Caller;
-import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -56,74 +47,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Whole undos of a job's changes. Each is first tried as a dry run, which must say the same. */
-class AuthorUndoTest extends TwoStores {
-  private static final String JOB = "uid=job,o=h";
-  private static final String ICU = "ou=icu,o=h";
-  private static final WriteOptions TREE = new WriteOptions(null, false, false, false, true);
-
-  private Security security;
-  private HistoryStore store;
-  private Caller job;
-  private Caller admin;
-  private String since;
-  private Runnable beforeWrite = () -> {};
-  private Runnable beforeRead = () -> {};
-  private long millisBetweenWrites = 1000;
-  private boolean records = true;
-  private boolean heardEverySite = true;
-
-  private final History history =
-      new History() {
-        @Override
-        public synchronized void catchUp() {
-          List<Change> journal = east.core.journal();
-          int from = (int) store.bookmark().usn();
-          if (records && from < journal.size()) {
-            store.record(
-                journal.subList(from, journal.size()), journal.size(), east.directory.schema());
-          }
-        }
-
-        @Override
-        public Page page(Query query) {
-          return store.page(query);
-        }
-
-        @Override
-        public boolean holds(Stamp stamp) {
-          beforeRead.run();
-          return store.holds(stamp);
-        }
-      };
-
-  @BeforeEach
-  void open() throws IOException {
-    security = new Security(east.directory, east.writer, east.core, SiteHelp.NONE, null);
-    store = new HistoryStore(folder.resolve("history"));
-    save(
-        east,
-        person(JOB),
-        "dn: cn=jobs,cn=config|objectClass: ratchetAccessRule|ratchetRole: administrator|member: "
-            + JOB);
-    job = security.bind(JOB, "pw".getBytes(UTF_8), "127.0.0.1").join().caller();
-    admin = security.bind(ADMIN, "pw".getBytes(UTF_8), "127.0.0.1").join().caller();
-    begin();
-  }
-
-  @AfterEach
-  void close() throws IOException {
-    security.close();
-    store.close();
-  }
-
+/** Whole undos of a job's changes. */
+class AuthorUndoTest extends UndoFixture {
   private String nurseForAnHour(String dn) {
     return modify(
         NURSES,
@@ -229,16 +159,10 @@ class AuthorUndoTest extends TwoStores {
     assertThat(undo()).singleElement().asString().startsWith("LEFT").contains("voided");
   }
 
-  private boolean signsIn(String dn, String password) {
-    return security
-        .bind(dn, password.getBytes(UTF_8), "127.0.0.1")
-        .join()
-        .code()
-        .equals(ResultCode.SUCCESS);
-  }
-
-  @Test
-  void aPasswordThatTheJobAddedGoesThoughItsOwnerHasChangedHers() {
+  @ParameterizedTest
+  @ValueSource(ints = {Format.FOURTH, Format.FIFTH})
+  void aPasswordThatTheJobAddedGoesThoughItsOwnerHasChangedHers(int format) {
+    east.core.format = format;
     undoAnAddBesideTheOwnersChange();
   }
 
@@ -256,8 +180,10 @@ class AuthorUndoTest extends TwoStores {
     assertThat(signsIn(ANN, "her-new-secret")).isTrue();
   }
 
-  @Test
-  void anOlderPasswordStaysOnceSomeoneHasDeletedTheJobs() {
+  @ParameterizedTest
+  @ValueSource(ints = {Format.FOURTH, Format.FIFTH})
+  void anOlderPasswordStaysOnceSomeoneHasDeletedTheJobs(int format) {
+    east.core.format = format;
     as(job, modify(ANN, "add: userPassword|userPassword: stolen-one"));
     as(admin, modify(ANN, "delete: userPassword|userPassword: stolen-one"));
     assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
@@ -270,7 +196,8 @@ class AuthorUndoTest extends TwoStores {
   }
 
   @Test
-  void aResetToTwoPasswordsInTheJobsSecondIsKeptAndReported() {
+  void aResetToTwoPasswordsInTheJobsSecondIsKeptAndReportedUnderFormat4() {
+    east.core.format = Format.FOURTH;
     writeWithinOneSecond();
     as(job, modify(ANN, "replace: userPassword|userPassword: stolen-one"));
     as(
@@ -282,8 +209,10 @@ class AuthorUndoTest extends TwoStores {
     assertThat(signsIn(ANN, "second-secret")).isTrue();
   }
 
-  @Test
-  void theJobsPasswordGoesThoughTheOtherWasDeletedInItsSecond() {
+  @ParameterizedTest
+  @ValueSource(ints = {Format.FOURTH, Format.FIFTH})
+  void theJobsPasswordGoesThoughTheOtherWasDeletedInItsSecond(int format) {
+    east.core.format = format;
     writeWithinOneSecond();
     as(job, modify(ANN, "add: userPassword|userPassword: stolen-one"));
     as(admin, modify(ANN, "delete: userPassword|userPassword: pw"));
@@ -291,8 +220,10 @@ class AuthorUndoTest extends TwoStores {
     assertThat(signsIn(ANN, "stolen-one")).isFalse();
   }
 
-  @Test
-  void aPasswordThatWasChangedInTheJobsSecondOutlivesTwoRuns() {
+  @ParameterizedTest
+  @ValueSource(ints = {Format.FOURTH, Format.FIFTH})
+  void aPasswordThatWasChangedInTheJobsSecondOutlivesTwoRuns(int format) {
+    east.core.format = format;
     writeWithinOneSecond();
     undoAnAddBesideTheOwnersChange();
   }
@@ -838,66 +769,5 @@ class AuthorUndoTest extends TwoStores {
                     .toList())
         .sorted()
         .toList();
-  }
-
-  private void begin() {
-    passOnBoth(10_000);
-    since = Instant.ofEpochMilli(east.core.timeMillis()).toString();
-  }
-
-  private void as(Caller caller, String... writes) {
-    for (String ldif : writes) {
-      assertThat(write(caller, ldif).code()).as(ldif).isEqualTo(ResultCode.SUCCESS);
-    }
-  }
-
-  private WriteResult write(Caller caller, String ldif) {
-    passOnBoth(millisBetweenWrites);
-    try {
-      return security
-          .write(caller, east.parse(ldif), ldif.endsWith("delete") ? TREE : WriteOptions.NONE)
-          .join();
-    } catch (LDAPException e) {
-      throw new IllegalArgumentException(e);
-    }
-  }
-
-  private List<String> undo() {
-    int changes = east.core.journal().size();
-    List<String> foreseen = run(true, false);
-    assertThat(east.core.journal()).hasSize(changes);
-    assertThat(run(false, false)).isEqualTo(foreseen);
-    return foreseen;
-  }
-
-  private List<String> run(boolean dryRun, boolean liftBars) {
-    List<Undoing.Line> lines = new ArrayList<>();
-    start(dryRun, liftBars).run(lines::add);
-    return lines.stream()
-        .filter(line -> line.kind() != Undoing.Kind.PROGRESS)
-        .map(line -> line.kind() + " " + line.dn() + ": " + line.text())
-        .sorted()
-        .toList();
-  }
-
-  private AuthorUndo start(boolean dryRun, boolean liftBars) {
-    passOnBoth(1000);
-    history.catchUp();
-    Requester requester =
-        new Requester() {
-          @Override
-          public void requireWaiting() {}
-
-          @Override
-          public void hold(int entryBytes) {
-            beforeWrite.run();
-          }
-        };
-    return new AuthorUndo(
-        new Undoing.Request(JOB, since, "", liftBars, dryRun),
-        east.directory,
-        history,
-        new OperatorWrites(security, security.operator(), requester, "kim@desk"),
-        heardEverySite);
   }
 }

@@ -1,0 +1,27 @@
+package dev.ratchet.reconcile.plan;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.schema.AttributeType;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Finds the live entries that have a value which should be only one's. */
+public final class Holders {
+  /** More than one is a clash, as from a cut. */
+  private static final int MOST = 16;
+
+  private Holders() {}
+
+  public static LongStream of(Directory directory, AttributeType type, byte[] value) {
+    return LongStream.of(directory.holding(type, value, MOST));
+  }
+
+  public static List<String> uuids(Directory directory, AttributeType type, byte[] value) {
+    return of(directory, type, value)
+        .boxed()
+        .flatMap(id -> Stream.ofNullable(directory.get(id)))
+        .map(holder -> holder.uuid().toString())
+        .toList();
+  }
+}

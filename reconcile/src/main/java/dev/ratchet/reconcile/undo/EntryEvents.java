@@ -1,0 +1,103 @@
+package dev.ratchet.reconcile.undo;
+
+import dev.ratchet.history.Event;
+import dev.ratchet.history.Gap;
+import dev.ratchet.history.History;
+import dev.ratchet.history.Query;
+import dev.ratchet.history.ValueChange;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Reads the events that bear on the undo of an entry, with each attribute's present name. */
+record EntryEvents(History history, Query undone, Schema schema) {
+  static boolean precedes(Stamp stamp, Query undone) {
+    return stamp.timeMillis() < undone.sinceMillis() || stamp.origin().equals(RunId.IMPORT);
+  }
+
+  /** A new list of those from the start of the undone span on. */
+  List<Event> since(long entry) {
+    List<Event> events = new ArrayList<>();
+    var _ =
+        history.forEach(
+            new Query(entry, null, undone.sinceMillis(), Long.MAX_VALUE, ""),
+            event -> events.add(with(event, _ -> true)));
+    return events;
+  }
+
+  /**
+   * The earlier changes of what the author has written, which the author's server may not have
+   * seen. Those before a gap say nothing, since they may have been overwritten in it.
+   */
+  List<Event> before(long entry, List<Event> later) {
+    Set<String> written =
+        later.stream()
+            .filter(event -> EntryPast.isUndone(event, undone))
+            .filter(event -> event.kind() == Event.Kind.MODIFY || event.kind() == Event.Kind.RENAME)
+            .flatMap(event -> event.values().stream())
+            .filter(change -> change.form() != ValueChange.Form.SECRET)
+            .map(ValueChange::attribute)
+            // Spent ends are cleared away without an event.
+            .filter(attribute -> !attribute.equals(Types.MEMBER_END.name()))
+            .collect(Collectors.toSet());
+    if (written.isEmpty() || undone.sinceMillis() == 0) {
+      return List.of();
+    }
+    List<Event> events = new ArrayList<>();
+    List<Gap> gaps =
+        history.forEach(
+            new Query(entry, null, 0, undone.sinceMillis() - 1, ""),
+            event -> {
+              Event part = with(event, written::contains);
+              if (!part.values().isEmpty()
+                  || event.kind() == Event.Kind.RENAME
+                  || event.kind() == Event.Kind.UNDELETE) {
+                events.add(part);
+              }
+            });
+    long lastGap = gaps.stream().mapToLong(Gap::toMillis).max().orElse(0);
+    events.removeIf(event -> event.stamp().timeMillis() < lastGap);
+    return events;
+  }
+
+  private Event with(Event event, Predicate<String> wanted) {
+    Map<String, ValueChange> changes = new LinkedHashMap<>();
+    for (ValueChange change : event.values()) {
+      String name = schema.attr(change.attribute()).name();
+      if (wanted.test(name)) {
+        changes.merge(
+            name,
+            new ValueChange(name, change.form(), change.before(), change.after()),
+            EntryEvents::joined);
+      }
+    }
+    return new Event(
+        event.entry(),
+        event.stamp(),
+        event.author(),
+        event.server(),
+        event.kind(),
+        event.oldName(),
+        event.newName(),
+        List.copyOf(changes.values()));
+  }
+
+  /** The first write under a new name also empties the old one. */
+  private static ValueChange joined(ValueChange one, ValueChange other) {
+    return new ValueChange(
+        one.attribute(),
+        Collections.max(List.of(one.form(), other.form())),
+        Stream.concat(one.before().stream(), other.before().stream()).toList(),
+        Stream.concat(one.after().stream(), other.after().stream()).toList());
+  }
+}

@@ -1,0 +1,68 @@
+package dev.ratchet.reconcile.recover;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
+import static dev.ratchet.directory.write.fixture.WritableStore.delete;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Recoveries of values that have passed to other entries since the backup. */
+class PassedOnValuesTest extends RecoveryFixture {
+  private static String mail(String dn, String name) {
+    return modify(dn, "replace: mail|mail: %1$s@h|-|replace: title|title: %1$s".formatted(name));
+  }
+
+  private void backUpUniqueMail() throws Exception {
+    save(
+        east,
+        "dn: cn=unique,cn=config|objectClass: ratchetUniqueRule|ratchetAttribute: mail",
+        mail(ANN, "ann"),
+        mail(BOB, "bob"));
+    backUp();
+  }
+
+  @Test
+  void swappedUniqueValuesGoBack() throws Exception {
+    backUpUniqueMail();
+    save(east, mail(ANN, "spare"), mail(BOB, "ann"), mail(ANN, "bob"));
+    assertThat(recover(ANN, BOB)).hasSize(2).allMatch(line -> line.endsWith(": set mail, title"));
+    assertThat(east.values(ANN, "mail")).containsExactly("ann@h");
+    assertThat(east.values(BOB, "mail")).containsExactly("bob@h");
+    assertThat(recover(ANN, BOB)).isEmpty();
+  }
+
+  @Test
+  void aChainThatEndsAtAnOutsiderHoldsUpNothingElseAndLosesNothing() throws Exception {
+    backUpUniqueMail();
+    save(east, mail(ANN, "spare"), mail(BOB, "ann"), mail(CAT, "bob"));
+    assertThat(recover(ANN, BOB))
+        .containsExactlyInAnyOrder(
+            ANN + ": set title ! mail ann@h is taken", BOB + ": set title ! mail bob@h is taken");
+    assertThat(east.values(BOB, "mail")).containsExactly("ann@h");
+  }
+
+  @Test
+  void aDeletedEntryComesBackOnlyIfItsValueIsFreed() throws Exception {
+    backUpUniqueMail();
+    save(east, delete(ANN), mail(BOB, "ann"));
+    assertThat(recover(ANN)).containsExactly(ANN + ": ! mail ann@h is taken");
+    assertThat(recover(ANN, BOB)).hasSize(2).noneMatch(line -> line.contains("!"));
+    assertThat(east.values(ANN, "mail")).containsExactly("ann@h");
+  }
+
+  @Test
+  void aLeaversPosixGroupDoesNotGoToANamesake() throws Exception {
+    String wheel = "cn=wheel,o=h";
+    save(
+        east,
+        "dn: " + wheel + "|objectClass: posixGroup|gidNumber: 10|memberUid: ann|memberUid: bob");
+    backUp();
+    save(east, modify(wheel, "delete: memberUid"), delete(BOB), person(BOB));
+    assertThat(recover(wheel)).singleElement().asString().contains("left out 1 of memberUid");
+    assertThat(east.values(wheel, "memberUid")).containsExactly("ann");
+  }
+}

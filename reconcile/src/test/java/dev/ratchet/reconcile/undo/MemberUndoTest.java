@@ -1,0 +1,125 @@
+package dev.ratchet.reconcile.undo;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
+import static dev.ratchet.directory.write.fixture.WritableStore.delete;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.directory.write.fixture.WritableStore.rename;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whom an undo puts back in a group. */
+class MemberUndoTest extends UndoFixture {
+  private static final String GROUP = "cn=panel,o=h";
+  private static final String DEE = "uid=dee,o=h";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRenamedUniqueMemberReturnsWithItsUid(boolean jobFirst) {
+    as(
+        admin,
+        person(DEE),
+        "dn: %s|objectClass: groupOfUniqueNames|uniqueMember: %s|uniqueMember: %s#'01'B"
+            .formatted(GROUP, ANN, DEE));
+    String removal =
+        modify(
+            GROUP,
+            "delete: uniqueMember|uniqueMember: uid=%s,o=h#'01'B"
+                .formatted(jobFirst ? "dee" : "di"));
+    begin();
+    List<Runnable> steps =
+        List.of(() -> as(job, removal), () -> as(admin, rename(DEE, "uid=di", null)));
+    (jobFirst ? steps : steps.reversed()).forEach(Runnable::run);
+    assertThat(undo()).containsExactly("UNDONE " + GROUP + ": set uniqueMember");
+    assertThat(east.values(GROUP, "uniqueMember"))
+        .containsExactlyInAnyOrder(ANN, "uid=di,o=h#'01'B");
+    assertThat(undo()).isEmpty();
+  }
+
+  private void letTheJobEmptyAPosixGroup() {
+    as(
+        admin,
+        person(DEE),
+        "dn: " + GROUP + "|objectClass: posixGroup|gidNumber: 10|memberUid: dee|memberUid: ann");
+    as(job, modify(GROUP, "delete: memberUid"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLeaversPosixGroupDoesNotGoToANamesake(boolean isNew) {
+    letTheJobEmptyAPosixGroup();
+    as(admin, delete(DEE), isNew ? person(DEE) : rename(BOB, "uid=dee", null));
+    assertThat(undo()).anyMatch(line -> line.contains("left out the memberUid dee"));
+    assertThat(east.values(GROUP, "memberUid")).containsExactly("ann");
+  }
+
+  @Test
+  void anAccountThatGetsItsUidBackGetsItsPosixGroupToo() {
+    letTheJobEmptyAPosixGroup();
+    as(job, rename(DEE, "uid=di", null), person(DEE));
+    assertThat(undo()).allMatch(line -> line.startsWith("UNDONE"));
+    assertThat(east.values(GROUP, "memberUid")).containsExactlyInAnyOrder("ann", "dee");
+  }
+
+  private static String members(String kind, String... dns) {
+    return modify(GROUP, kind + ": member|member: " + String.join("|member: ", dns));
+  }
+
+  private void letTheJobSwapBobForCat() {
+    as(
+        admin,
+        person(DEE),
+        "dn: %s|objectClass: groupOfNames|member: %s|member: %s".formatted(GROUP, ANN, BOB));
+    exchange();
+    begin();
+    as(job, members("delete", BOB), members("add", CAT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ANN + " " + CAT + " " + DEE, ANN + " " + CAT})
+  void aLaterReplaceHasTheLastWordOnEveryMember(String listed) {
+    letTheJobSwapBobForCat();
+    as(admin, members("replace", listed.split(" ")));
+    assertThat(undo()).singleElement().asString().contains("kept the change of member");
+    assertThat(east.values(GROUP, "member")).containsExactlyInAnyOrder(listed.split(" "));
+  }
+
+  @Test
+  void aReplaceThatHadNotSeenTheJobsChangesEndsAsItWasWritten() {
+    letTheJobSwapBobForCat();
+    asAdminInWest(members("replace", ANN, BOB, DEE));
+    exchange();
+    undo();
+    assertThat(east.values(GROUP, "member")).containsExactlyInAnyOrder(ANN, BOB, DEE);
+    assertThat(undo()).isEmpty();
+  }
+
+  @Test
+  void aReplaceOfTooManyToListHasTheLastWordToo() {
+    letTheJobEmptyAPosixGroup();
+    as(
+        admin,
+        modify(
+            GROUP,
+            IntStream.rangeClosed(0, 10_000)
+                .mapToObj(n -> "|memberUid: u" + n)
+                .collect(Collectors.joining("", "replace: memberUid", ""))));
+    assertThat(undo()).singleElement().asString().contains("kept the change of memberUid");
+  }
+
+  @Test
+  void theJobsOwnReplaceIsTakenBack() {
+    letTheJobSwapBobForCat();
+    as(job, members("replace", ANN, CAT, DEE));
+    undo();
+    assertThat(east.values(GROUP, "member")).containsExactlyInAnyOrder(ANN, BOB);
+  }
+}

@@ -1,0 +1,182 @@
+package dev.ratchet.reconcile.undo;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.ADMIN;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.directory.write.fixture.TwoStores;
+import dev.ratchet.history.History;
+import dev.ratchet.history.HistoryStore;
+import dev.ratchet.history.Page;
+import dev.ratchet.history.Query;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.reconcile.api.Undoing;
+import dev.ratchet.reconcile.write.OperatorWrites;
+import dev.ratchet.security.Security;
+import dev.ratchet.security.hashing.SiteHelp;
+import dev.ratchet.security.policy.Caller;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+/** A job, an administrator, and undos of the job. A dry run comes first, and must say the same. */
+abstract class UndoFixture extends TwoStores {
+  static final String JOB = "uid=job,o=h";
+  static final String ICU = "ou=icu,o=h";
+  static final WriteOptions TREE = new WriteOptions(null, false, false, false, true);
+
+  Security security;
+  private HistoryStore store;
+  Caller job;
+  Caller admin;
+  String since;
+  Runnable beforeWrite = () -> {};
+  Runnable beforeRead = () -> {};
+  long millisBetweenWrites = 1000;
+  final AtomicBoolean refusesNextWrite = new AtomicBoolean();
+  boolean records = true;
+  boolean heardEverySite = true;
+
+  final History history =
+      new History() {
+        @Override
+        public synchronized void catchUp() {
+          List<Change> journal = east.core.journal();
+          int from = (int) store.bookmark().usn();
+          if (records && from < journal.size()) {
+            store.record(
+                journal.subList(from, journal.size()), journal.size(), east.directory.schema());
+          }
+        }
+
+        @Override
+        public Page page(Query query) {
+          return store.page(query);
+        }
+
+        @Override
+        public boolean holds(Stamp stamp) {
+          beforeRead.run();
+          return store.holds(stamp);
+        }
+      };
+
+  @BeforeEach
+  void open() throws IOException {
+    security = new Security(east.directory, east.writer, east.core, SiteHelp.NONE, null);
+    store = new HistoryStore(folder.resolve("history"));
+    save(
+        east,
+        person(JOB),
+        "dn: cn=jobs,cn=config|objectClass: ratchetAccessRule|ratchetRole: administrator|member: "
+            + JOB);
+    job = security.bind(JOB, "pw".getBytes(UTF_8), "127.0.0.1").join().caller();
+    admin = security.bind(ADMIN, "pw".getBytes(UTF_8), "127.0.0.1").join().caller();
+    begin();
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    security.close();
+    store.close();
+  }
+
+  boolean signsIn(String dn, String password) {
+    return security
+        .bind(dn, password.getBytes(UTF_8), "127.0.0.1")
+        .join()
+        .code()
+        .equals(ResultCode.SUCCESS);
+  }
+
+  void begin() {
+    passOnBoth(10_000);
+    since = Instant.ofEpochMilli(east.core.timeMillis()).toString();
+  }
+
+  void as(Caller caller, String... writes) {
+    for (String ldif : writes) {
+      assertThat(write(caller, ldif).code()).as(ldif).isEqualTo(ResultCode.SUCCESS);
+    }
+  }
+
+  WriteResult write(Caller caller, String ldif) {
+    passOnBoth(millisBetweenWrites);
+    try {
+      return security
+          .write(caller, east.parse(ldif), ldif.endsWith("delete") ? TREE : WriteOptions.NONE)
+          .join();
+    } catch (LDAPException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+
+  List<String> undo() {
+    int changes = east.core.journal().size();
+    List<String> foreseen = run(true, false);
+    assertThat(east.core.journal()).hasSize(changes);
+    assertThat(run(false, false)).isEqualTo(foreseen);
+    return foreseen;
+  }
+
+  List<String> run(boolean dryRun, boolean liftBars) {
+    List<Undoing.Line> lines = new ArrayList<>();
+    start(dryRun, liftBars).run(lines::add);
+    return lines.stream()
+        .filter(line -> line.kind() != Undoing.Kind.PROGRESS)
+        .map(line -> line.kind() + " " + line.dn() + ": " + line.text())
+        .sorted()
+        .toList();
+  }
+
+  AuthorUndo start(boolean dryRun, boolean liftBars) {
+    passOnBoth(1000);
+    history.catchUp();
+    Requester requester =
+        new Requester() {
+          @Override
+          public void requireWaiting() throws Refusal {
+            if (refusesNextWrite.getAndSet(false)) {
+              throw Refusal.of(ResultCode.CONSTRAINT_VIOLATION, "refused");
+            }
+          }
+
+          @Override
+          public void hold(int entryBytes) {
+            beforeWrite.run();
+          }
+        };
+    return new AuthorUndo(
+        new Undoing.Request(JOB, since, "", liftBars, dryRun),
+        east.directory,
+        history,
+        new OperatorWrites(security, security.operator(), requester, "kim@desk"),
+        heardEverySite);
+  }
+
+  void asAdminInWest(String... writes) {
+    try (Security far = new Security(west.directory, west.writer, west.core, SiteHelp.NONE, null)) {
+      Caller caller = far.bind(ADMIN, "pw".getBytes(UTF_8), "127.0.0.1").join().caller();
+      for (String ldif : writes) {
+        passOnBoth(millisBetweenWrites);
+        assertThat(far.write(caller, west.parse(ldif), WriteOptions.NONE).join().code())
+            .as(ldif)
+            .isEqualTo(ResultCode.SUCCESS);
+      }
+    } catch (LDAPException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+}
