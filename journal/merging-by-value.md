@@ -39,7 +39,7 @@ So does any older edit that the origin has not seen. Our first version forgot by
 | **A roll call** | Chosen. It is the question that a trim puts to the voters, put to every server, eight at a time. Nothing new is on the wire or on disk. |
 
 A server that shows the removals stamps its later edits above them, whatever its clock says, and its answer counts only once its earlier edits are here.
-Exact merging needs memory for as long as a server is away, so something has to give. We refuse new values at 262,144 removals, and never a removal, since that may revoke a key.
+Exact merging needs memory for as long as a server is away, so something has to give. We refuse new values at 262,144 removals, and never a removal, since that may revoke a key. [A later rule](forgetting-and-absent-servers.md) has replaced these numbers.
 
 On four real servers, an add and a delete from a cut-off site held against 50,000 removals on the other side. A removed server is not waited for, so what only it held can still be lost.
 

@@ -184,7 +184,7 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
   }
 
   @Override
-  public void callRoll(boolean withExpired, SessionWaiter waiter) {
+  public void callRoll(boolean withDeparted, SessionWaiter waiter) {
     waiter.finish(true);
   }
 

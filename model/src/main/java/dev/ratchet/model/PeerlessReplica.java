@@ -43,7 +43,7 @@ public abstract class PeerlessReplica implements ReplicaHandle, OwnerHandle {
   }
 
   @Override
-  public void callRoll(boolean withExpired, SessionWaiter waiter) {
+  public void callRoll(boolean withDeparted, SessionWaiter waiter) {
     waiter.finish(true);
   }
 

@@ -72,9 +72,10 @@ public interface ReplicaHandle {
    * Calls back once every server shows all that this one holds now, and this one shows all that
    * they wrote before that. It waits for a server that is away, and gives false if the run ends.
    *
-   * @param withExpired whether it also waits for every expired clone, which may take for ever
+   * @param withDeparted whether it also waits for every expired clone and removed server, which may
+   *     take for ever
    */
-  void callRoll(boolean withExpired, SessionWaiter waiter);
+  void callRoll(boolean withDeparted, SessionWaiter waiter);
 
   /**
    * For a few servers nearby, a point in each one's journal up to which this server shows all that

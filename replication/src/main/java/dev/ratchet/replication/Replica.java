@@ -141,7 +141,7 @@ public final class Replica {
     trimmer = new Trimmer(self, log, applier, peers);
     forgotten = new ForgottenVotes(self, log, peers);
     rollCall = new RollCall(self, log, applier, peers, Roster::mayReturn);
-    fullRollCall = new RollCall(self, log, applier, peers, Roster::notRemoved);
+    fullRollCall = new RollCall(self, log, applier, peers, Roster::known);
     sequencer = new Sequencer(self, log, applier, witnesses, pools, site, offSite);
     sessions = new Sessions(self, log, applier, peers);
     owner = new Owner(self, log, applier, peers, offSite);
@@ -289,8 +289,8 @@ public final class Replica {
   }
 
   /** Calls back at the end of a {@link RollCall} that begins after now, however long that takes. */
-  public void callRoll(boolean withExpired, SessionWaiter waiter) {
-    request(waiter, () -> (withExpired ? fullRollCall : rollCall).await(waiter));
+  public void callRoll(boolean withDeparted, SessionWaiter waiter) {
+    request(waiter, () -> (withDeparted ? fullRollCall : rollCall).await(waiter));
   }
 
   /** Tells the other servers, without any promise: see {@link Broadcasts}. */

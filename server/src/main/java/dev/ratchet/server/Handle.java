@@ -139,8 +139,8 @@ final class Handle implements ReplicaHandle {
   }
 
   @Override
-  public void callRoll(boolean withExpired, SessionWaiter waiter) {
-    events.post(new Await((replica, then) -> replica.callRoll(withExpired, then), waiter));
+  public void callRoll(boolean withDeparted, SessionWaiter waiter) {
+    events.post(new Await((replica, then) -> replica.callRoll(withDeparted, then), waiter));
   }
 
   @Override

@@ -60,4 +60,17 @@ class RollCallTest {
     story.until(() -> !answers.isEmpty());
     assertThat(answers).containsExactly(true);
   }
+
+  @Test
+  void onlyTheFullOneWaitsForARemovedServer() {
+    Story story = Story.of(4);
+    story.server("D").dieForGood();
+    story.server("A").replica().callRoll(true, answers::add);
+    List<Boolean> others = new ArrayList<>();
+    story.server("A").replica().callRoll(false, others::add);
+    story.server("A").replica().operator().declareGone(story.server("D").address());
+    story.until(() -> !others.isEmpty());
+    story.seconds(10);
+    assertThat(answers).isEmpty();
+  }
 }

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts right, as an entry is read, what merging left wrong in it. Nothing is written, so the order
@@ -60,17 +61,34 @@ public final class ShownValues {
     }
   }
 
-  /** Makes one attribute of those that were stored under names which a definition has joined. */
-  static void join(List<Attribute> attributes) {
+  /**
+   * Makes one attribute of those that were stored under names which a definition has joined. A
+   * single-valued one is won whole by the later write.
+   */
+  static void join(List<Attribute> attributes, Entry entry) {
     for (int at = attributes.size() - 1; at > 0; at--) {
       Attr attr = attributes.get(at).attr();
       int first = attr.type().id() < 0 ? position(attributes, attr) : at;
       if (first < at) {
-        List<byte[]> values = attributes.get(first).values();
-        values.addAll(attributes.remove(at).values());
-        attributes.set(first, distinct(Attribute.of(attr, values)));
+        attributes.set(first, joined(attributes.get(first), attributes.remove(at), entry.state()));
       }
     }
+  }
+
+  private static Attribute joined(Attribute one, Attribute other, EntryState state) {
+    if (one.attr().type().singleValued()
+        && stored(one, state) instanceof AttributeState.Whole first
+        && stored(other, state) instanceof AttributeState.Whole second
+        && !first.stamp().equals(second.stamp())) {
+      return first.stamp().beats(second.stamp()) ? one : other;
+    }
+    List<byte[]> values = one.values();
+    values.addAll(other.values());
+    return distinct(Attribute.of(one.attr(), values));
+  }
+
+  private static @Nullable AttributeState stored(Attribute attribute, EntryState state) {
+    return state.attribute(Ber.name(attribute.ber(), attribute.berOffset()));
   }
 
   /** A loser's naming value is marked too, so that a search for the plain one finds one entry. */
@@ -91,8 +109,7 @@ public final class ShownValues {
   }
 
   private static Attribute standing(Attribute attribute, EntryState state) {
-    String stored = Ber.name(attribute.ber(), attribute.berOffset());
-    if (!(state.attribute(stored) instanceof StampedValues set)) {
+    if (!(stored(attribute, state) instanceof StampedValues set)) {
       return attribute;
     }
     List<StampedValues.Element> standing = Spellings.standing(set, attribute.attr().type());

@@ -120,7 +120,7 @@ final class StoredAttributes {
       if (row.flawed() || has(all, LaterLockout::involves) || LaterLockout.mayBeMarkedIn(row)) {
         ShownValues.mend(all, entry.state(), entry.name(), entry.schema());
       }
-      ShownValues.join(all);
+      ShownValues.join(all, entry);
       if (has(all, StoredCopies::involves)) {
         new StoredCopies(all, entry.state()).mend();
       }

@@ -4,6 +4,7 @@ import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.FilterTarget;
 import dev.ratchet.schema.Schema;
@@ -82,6 +83,14 @@ public interface WriteGuard {
   /** A checked edit as it goes into the change, which may be with a version of its own. */
   default Edit versioned(Edit edit, Entry current, long timeMillis, int format) {
     return edit;
+  }
+
+  /**
+   * Whether {@link #versioned} will put its edit of the attribute above what the entry has. The
+   * change's own version then need not pass that. It is asked after {@link #amend}.
+   */
+  default boolean givesVersionTo(Attr attr) {
+    return false;
   }
 
   /**

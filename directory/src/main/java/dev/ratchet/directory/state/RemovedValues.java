@@ -27,6 +27,9 @@ public final class RemovedValues {
   /** In place of a value's hash, it has the version of the last that was condensed like that. */
   private static final long UNSETTLED = 0;
 
+  /** Likewise, the version before which the removals were forgotten. A later replace ends it. */
+  private static final long FORGOTTEN = 1;
+
   private static final int STAMP_BYTES = 48;
 
   private RemovedValues() {}
@@ -108,13 +111,20 @@ public final class RemovedValues {
   }
 
   /** Ends the removals before a version, and with them any edit up to it that the set lacks. */
-  public static Edit forget(StampedValues set, AttributeType type, long version) {
-    return new Edit.Restate(
-        set.name(),
-        version,
-        Spellings.standing(set, type).stream()
-            .filter(element -> element.stamp().version() <= version)
-            .map(Element::value)
-            .toList());
+  public static List<Edit> forget(StampedValues set, AttributeType type, long version) {
+    return List.of(
+        new Edit.Restate(
+            set.name(),
+            version,
+            Spellings.standing(set, type).stream()
+                .filter(element -> element.stamp().version() <= version)
+                .map(Element::value)
+                .toList()),
+        new Edit.Condense(set.name(), Removals.of(List.of(FORGOTTEN), version)));
+  }
+
+  /** Whether what looks like the set's last replace came from {@link #forget}. */
+  public static boolean hasForgotten(StampedValues set) {
+    return set.condensed().versionOf(FORGOTTEN) >= 0;
   }
 }

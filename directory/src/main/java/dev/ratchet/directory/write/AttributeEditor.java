@@ -56,24 +56,23 @@ final class AttributeEditor {
     }
   }
 
-  /** Makes the edits give all values, and not only those that the request names. */
-  void writeWhole() {
-    replaced = true;
-  }
-
   /**
    * @param entry null for an add
    * @param renamedTo the new RDN, for a rename
+   * @param elsewhere the values that are stored under the attribute's {@link OtherNames}
    */
-  void finish(Stamping stamping, @Nullable Entry entry, @Nullable Rdn renamedTo, List<Edit> edits) {
+  List<Edit> finish(
+      Stamping stamping, @Nullable Entry entry, @Nullable Rdn renamedTo, List<byte[]> elsewhere) {
+    List<Edit> edits = new ArrayList<>(1);
     if (Edit.perValue(attr.name())) {
       difference(edits);
     } else if (entry == null || replaced || !stamping.byValue(attr.type())) {
       edits.add(new Edit.Replace(attr.name(), after));
     } else {
       additions(renamedTo == null ? Set.of() : onlyForName(entry, renamedTo), edits);
-      removals(entry, edits);
+      removals(entry, elsewhere, edits);
     }
+    return edits;
   }
 
   private void difference(List<Edit> edits) {
@@ -118,7 +117,7 @@ final class AttributeEditor {
   }
 
   /** Every stored spelling goes, and the client's too: another server may have added that one. */
-  private void removals(Entry entry, List<Edit> edits) {
+  private void removals(Entry entry, List<byte[]> elsewhere, List<Edit> edits) {
     if (deleted.isEmpty()) {
       return;
     }
@@ -126,6 +125,7 @@ final class AttributeEditor {
     Set<ByteBuffer> settled = new HashSet<>();
     after.forEach(value -> settled.add(ByteBuffer.wrap(value)));
     List<byte[]> spellings = new ArrayList<>(deleted);
+    spellings.addAll(elsewhere);
     if (entry.state().attribute(attr.name()) instanceof AttributeState stored) {
       spellings.addAll(stored.values());
     }

@@ -177,7 +177,7 @@ final class DependentEdits {
     List<byte[]> wanted = result(name, edits);
     if (endsAllAdded
         && result(name, placed).size() == wanted.size()
-        && set.condensed().size() <= Forgetting.FROM_REMOVALS) {
+        && !Forgetting.mayBeUnderWay(set)) {
       return placed;
     }
     return edits.getFirst() instanceof Edit.Replace || (endsAllAdded && wanted.size() == 1)
@@ -185,8 +185,10 @@ final class DependentEdits {
         : edits;
   }
 
+  /** Without the values under the attribute's {@link OtherNames}, which have their own edits. */
   private List<byte[]> result(String name, List<Edit> edits) {
     return Objects.requireNonNull(before.after(new Op.Modify(before.id(), edits), stamp))
+        .without(held -> !held.name().equalsIgnoreCase(name))
         .values(schema.attr(name));
   }
 

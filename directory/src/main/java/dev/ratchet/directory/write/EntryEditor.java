@@ -19,7 +19,6 @@ import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.ValueList;
-import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.MemberEnd;
 import dev.ratchet.directory.state.RemovalRules;
 import dev.ratchet.directory.state.RemovedValues;
@@ -38,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +63,7 @@ final class EntryEditor {
   private @Nullable EndEditor ends;
   private @Nullable Rdn checkedRdn;
   private @Nullable Schema redefined;
+  private Predicate<Attr> hasOwnVersion = _ -> false;
 
   /** The entry is null for an add, and otherwise includes {@code pending}'s attribute edits. */
   EntryEditor(Reads reads, @Nullable Entry entry, @Nullable PendingEntry pending) {
@@ -149,19 +150,41 @@ final class EntryEditor {
     return both;
   }
 
-  /** Another server may have added the values in the other encoding, so removals go for both. */
-  private long removeInOtherEncoding(Attr attr, List<Edit> own, List<Edit> edits) {
-    if (entry == null || !(otherEncoding(attr) instanceof Attr other)) {
-      return 0;
-    }
-    for (Edit edit : own) {
-      if (edit instanceof Edit.Replace) {
-        edits.add(new Edit.Replace(other.name(), List.of()));
-      } else if (edit instanceof Edit.Value value && !value.present()) {
-        edits.add(new Edit.Value(other.name(), value.value(), false));
+  /**
+   * Adds the edits of the touched attributes, and gives the highest version that they overwrite.
+   */
+  private long addEdits(@Nullable Rdn renamedTo, List<Edit> edits) throws Refusal {
+    Map<Attr, List<String>> formerNames =
+        entry == null || touched.isEmpty() ? Map.of() : OtherNames.formerNames(entry, schema);
+    long version = 0;
+    for (Map.Entry<Attr, AttributeEditor> change : touched.entrySet()) {
+      Attr attr = change.getKey();
+      if (entry == null) {
+        edits.addAll(
+            bound(attr, change.getValue().finish(reads.stamping(), null, null, List.of())));
+        continue;
+      }
+      OtherNames others = new OtherNames(attr, otherEncoding(attr), entry, formerNames);
+      List<Edit> own =
+          change.getValue().finish(reads.stamping(), entry, renamedTo, others.values());
+      List<Edit> stored = new ArrayList<>(bound(attr, own));
+      if (attr.type().id() < 0) {
+        stored.addAll(NameBinder.removalsInOtherForm(attr, entry, own, resolver()));
+        recordRule(attr, stored);
+      }
+      edits.addAll(others.removals(stored, reads.idleEdits()));
+      edits.addAll(stored);
+      if (!hasOwnVersion.test(attr)) {
+        version = Math.max(version, Math.max(others.version(), version(attr.name())));
       }
     }
-    return version(other.name());
+    return version;
+  }
+
+  /** Leaves the versions of these attributes out of the plan's. */
+  EntryEditor withOwnVersions(Predicate<Attr> attributes) {
+    hasOwnVersion = attributes;
+    return this;
   }
 
   Plan finish() throws Refusal {
@@ -172,35 +195,14 @@ final class EntryEditor {
   Plan finish(@Nullable Rdn renamedTo) throws Refusal {
     reads.idleEdits().clear();
     checkNumbers();
-    EntrySize.check(entry, touched);
+    EntrySize.check(entry, touched, reads.stamping().forgetting());
     if (touched.containsKey(DynamicGroup.URL) || touched.containsKey(OBJECT_CLASS)) {
       UrlLimits.check(memberUrls(this::before), memberUrls(this::after), reads);
     }
     // Only an import sets it, and from now on it would name the wrong person.
     modify(Mod.discard(Types.MODIFIERS_NAME), false);
     List<Edit> edits = new ArrayList<>();
-    long version = 0;
-    List<AttributeState> candidates = touched.isEmpty() ? List.of() : perhapsUnderFormerNames();
-    for (Map.Entry<Attr, AttributeEditor> change : touched.entrySet()) {
-      List<String> formerNames = formerNames(change.getKey(), candidates);
-      for (String former : formerNames) {
-        change.getValue().writeWhole();
-        edits.add(new Edit.Replace(former, List.of()));
-        version = Math.max(version, version(former));
-      }
-      List<Edit> own = new ArrayList<>(1);
-      change.getValue().finish(reads.stamping(), entry, renamedTo, own);
-      List<Edit> stored = new ArrayList<>(bound(change.getKey(), own));
-      if (entry != null && change.getKey().type().id() < 0) {
-        stored.addAll(NameBinder.removalsInOtherForm(change.getKey(), entry, own, resolver()));
-        recordRule(change.getKey(), stored);
-      }
-      edits.addAll(stored);
-      if (formerNames.isEmpty()) {
-        version = Math.max(version, removeInOtherEncoding(change.getKey(), own, edits));
-      }
-      version = Math.max(version, version(change.getKey().name()));
-    }
+    long version = addEdits(renamedTo, edits);
     if (redefined != null) {
       edits.addAll(SchemaChange.ruleNotes(reads.directory().schema(), redefined));
     }
@@ -277,34 +279,6 @@ final class EntryEditor {
 
   private NameResolver resolver() {
     return new NameResolver(new EntryFinder(reads.directory().published()));
-  }
-
-  /** A record keeps values in their encoding, under what was then their type's first name. */
-  private List<AttributeState> perhapsUnderFormerNames() {
-    if (entry == null) {
-      return List.of();
-    }
-    List<AttributeState> found = new ArrayList<>(0);
-    for (AttributeState held : entry.state().attributes()) {
-      Attr stored = schema.attr(held.name());
-      if (!held.name().equals(stored.name()) || otherEncoding(stored) != null) {
-        found.add(held);
-      }
-    }
-    return found;
-  }
-
-  private List<String> formerNames(Attr attr, List<AttributeState> candidates) {
-    List<String> names = new ArrayList<>(0);
-    for (AttributeState held : candidates) {
-      Attr stored = schema.attr(held.name());
-      if ((stored.equals(attr) || Objects.equals(stored, otherEncoding(attr)))
-          && !held.name().equalsIgnoreCase(attr.name())
-          && !held.values().isEmpty()) {
-        names.add(held.name());
-      }
-    }
-    return names;
   }
 
   private long version(String attribute) {

@@ -30,7 +30,9 @@ final class EntrySize {
 
   private EntrySize() {}
 
-  static void check(@Nullable Entry entry, Map<Attr, AttributeEditor> touched) throws Refusal {
+  static void check(
+      @Nullable Entry entry, Map<Attr, AttributeEditor> touched, Forgetting forgetting)
+      throws Refusal {
     long growth = 0;
     for (Map.Entry<Attr, AttributeEditor> change : touched.entrySet()) {
       Attr attr = change.getKey();
@@ -41,12 +43,21 @@ final class EntrySize {
         growth += after - size(change.getValue().before()) + (known ? 0 : size(attr.name()));
       }
     }
-    if (growth > 0 && growth + (entry == null ? 0 : size(entry.state())) > MAX_BYTES) {
+    if (growth > 0 && growth + (entry == null ? 0 : keptSize(entry, forgetting)) > MAX_BYTES) {
       throw Refusal.of(
           ResultCode.ADMIN_LIMIT_EXCEEDED,
-          "an entry holds at most %d MiB, counting %d bytes more for each value"
-              .formatted(MAX_BYTES >> 20, OVERHEAD_BYTES));
+          "an entry holds at most %d MiB, counting %d bytes more for each value, and %d for each removed one until every server has seen that"
+              .formatted(MAX_BYTES >> 20, OVERHEAD_BYTES, Removals.BYTES_EACH));
     }
+  }
+
+  /** Whether its removed values take over half of the room that the others leave. */
+  static boolean isCrowdedByRemovals(EntryState state) {
+    long removals = 0;
+    for (AttributeState attribute : state.attributes()) {
+      removals += attribute instanceof StampedValues set ? set.condensed().size() : 0;
+    }
+    return removals * Removals.BYTES_EACH > MAX_BYTES - size(state);
   }
 
   static void checkMemberText(Attr attr, byte[] value) throws Refusal {
@@ -60,6 +71,10 @@ final class EntrySize {
   private static boolean isAccountState(Attr attr) {
     return !attr.hasOptions()
         && (attr.type().operational() || attr.type().equals(Types.USER_PASSWORD));
+  }
+
+  private static long keptSize(Entry entry, Forgetting forgetting) {
+    return size(entry.state()) - Removals.BYTES_EACH * forgetting.removalsDue(entry);
   }
 
   private static long size(EntryState state) {

@@ -114,7 +114,9 @@ final class LeastVersions {
 
   /** A key or a class has one stored form. Any other value must also end its other spellings. */
   private long seenUnder(List<Edit> edits, String name) {
-    if (!Edit.perValue(name) || !(before.state().attribute(name) instanceof StampedValues set)) {
+    if (!Edit.perValue(name)
+        || !(before.state().attribute(name) instanceof StampedValues set)
+        || Forgetting.mayBeUnderWay(set)) {
       return before.version(name);
     }
     Set<Long> edited =

@@ -43,7 +43,7 @@ record ModifyOperation(
     if (editor.redefined() instanceof Schema next) {
       guard.allowSchema(next);
     }
-    return editor.finish();
+    return editor.withOwnVersions(guard::givesVersionTo).finish();
   }
 
   /** A backdated write merges like another server's, and so may leave a group without members. */

@@ -13,14 +13,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.audit.EntryDigests;
-import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.directory.write.fixture.WritableStore;
@@ -30,11 +28,8 @@ import dev.ratchet.schema.Types;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** What two servers show once each has taken writes that the other had not seen. */
@@ -86,40 +81,6 @@ class MergingTest extends TwoStores {
     save(east, modify(BOB, "add: mail|mail: a@h"), modify(BOB, "add: mail|mail: b@h"));
     assertThat(healed(BOB, "mail")).containsExactly("stays@h", "west@h", "a@h", "b@h");
     assertThat(StateCodec.encode(west.entry(BOB).state())).hasSizeLessThan(1000);
-  }
-
-  @Test
-  void anExpiredCloneIsWaitedForUntilManyMoreValuesAreRemoved() {
-    east.core.hasExpiredClone = true;
-    east.core.rollCall.complete(true);
-    save(west, modify(BOB, "add: mail|mail: west@h"));
-    for (int round = 0; round < 2; round++) {
-      addAndRemove(Forgetting.FROM_REMOVALS + 1, round);
-    }
-    save(east, modify(BOB, "add: mail|mail: a@h"), modify(BOB, "add: mail|mail: b@h"));
-    assertThat(healed(BOB, "mail")).containsExactly("west@h", "a@h", "b@h");
-
-    save(west, modify(BOB, "add: mail|mail: again@h"));
-    addAndRemove(Forgetting.REMOVALS_FOR_EXPIRED, 2);
-    save(east, modify(BOB, "add: mail|mail: c@h"), modify(BOB, "add: mail|mail: d@h"));
-    assertThat(healed(BOB, "mail")).contains("west@h", "again@h");
-    assertThat(((StampedValues) east.entry(BOB).state().attribute("mail")).condensed().size())
-        .isLessThan(Forgetting.REMOVALS_FOR_EXPIRED + 2 * Forgetting.FROM_REMOVALS);
-  }
-
-  @Test
-  void anAttributeThatCannotForgetTakesRemovalsButNoNewValues() {
-    save(east, modify(BOB, "add: mail|mail: leaked@h"));
-    SortedMap<Long, Long> removals = new TreeMap<>();
-    LongStream.rangeClosed(0, Forgetting.MAX_REMOVALS).forEach(hash -> removals.put(hash, 1L));
-    Edit condensed = new Edit.Condense("mail", Removals.of(removals));
-    east.core.originate(new Op.Modify(east.entry(BOB).id(), List.of(condensed)));
-    save(east, modify(BOB, "delete: mail|mail: leaked@h"));
-    assertThat(east.code(modify(BOB, "add: mail|mail: new@h"))).isEqualTo(11);
-
-    east.core.rollCall.complete(true);
-    save(east, modify(BOB, "add: mail|mail: new@h"));
-    assertThat(healed(BOB, "mail")).containsExactly("new@h");
   }
 
   @Test

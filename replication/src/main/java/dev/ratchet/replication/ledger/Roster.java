@@ -151,9 +151,9 @@ public final class Roster {
     return present;
   }
 
-  /** The active servers and all that have only expired. */
-  public List<String> notRemoved() {
-    return present(List.copyOf(members.keySet()));
+  /** The active servers, and all that have expired or been removed. */
+  public List<String> known() {
+    return List.copyOf(members.keySet());
   }
 
   /** Those that have not departed. */

@@ -54,12 +54,13 @@ public final class RollCall {
     // Safety rule: forget-by-all.
     if (poll != null) {
       Set<String> answered = poll.ask(List.of()).keySet();
+      Roster roster = log.ledger().roster();
       List<String> missing =
-          roll.apply(log.ledger().roster()).stream()
+          roll.apply(roster).stream()
               .filter(address -> !address.equals(self.address()) && !answered.contains(address))
               .limit(SERVERS_AT_ONCE)
               .toList();
-      poll.ask(missing);
+      poll.ask(roster.present(missing));
       if (missing.isEmpty()) {
         poll = null;
         pulledUsn = log.lastUsn();

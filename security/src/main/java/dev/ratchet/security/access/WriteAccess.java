@@ -15,6 +15,7 @@ import dev.ratchet.directory.request.PolicyError;
 import dev.ratchet.directory.request.RdnRules;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.WriteGuard;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.FilterTarget;
@@ -28,6 +29,7 @@ import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.EffectCheck;
 import dev.ratchet.security.policy.Grants;
 import dev.ratchet.security.policy.LockEdits;
+import dev.ratchet.security.policy.LockVersion;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.Standing;
 import dev.ratchet.security.policy.StateViews;
@@ -66,6 +68,7 @@ public final class WriteAccess implements WriteGuard {
   private volatile boolean copies;
   private volatile boolean setsUsedPassword;
   private volatile List<Mod> amended = List.of();
+  private volatile LockVersion lockVersion = LockVersion.NONE;
   private volatile @Nullable Entry checkedAgainst;
   private volatile @Nullable PasswordBookkeeping bookkeeping;
   private volatile ServiceKeys keys = ServiceKeys.NONE;
@@ -325,6 +328,7 @@ public final class WriteAccess implements WriteGuard {
       }
     }
     amended = LockEdits.complete(current, all, configuration);
+    lockVersion = LockVersion.of(current, amended, clock.millis());
     return amended;
   }
 
@@ -394,12 +398,17 @@ public final class WriteAccess implements WriteGuard {
 
   @Override
   public long version(@Nullable Entry current, long seen, long timeMillis) {
-    return Math.max(LockEdits.leastVersion(amended, seen), timeMillis);
+    return Math.max(Math.max(seen + 1, lockVersion.leastOfChange()), timeMillis);
+  }
+
+  @Override
+  public boolean givesVersionTo(Attr attr) {
+    return lockVersion.isOwn(attr);
   }
 
   @Override
   public Edit versioned(Edit edit, Entry current, long timeMillis, int format) {
-    return LockEdits.versioned(edit, current, timeMillis);
+    return lockVersion.versioned(edit, current, timeMillis);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.ratchet.security.policy;
 
-import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
@@ -17,18 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a write changes pwdAccountLockedTime, which shows the permanent lock or else a lockout's
  * start, and ratchetLockoutEnd, which holds the lockout alone. Every write of one gives both.
- *
- * <p>A mere lockout, or its lift, keeps the version that it saw on pwdAccountLockedTime, and so
- * loses to any permanent lock that its server had not seen. The store's {@code LaterLockout} makes
- * the later of two such writes show.
+ * {@link LockVersion} says how they merge.
  */
 public final class LockEdits {
-  /** Keeps a permanent lock ahead of this many lockouts and lifts, even if its clock is behind. */
-  private static final long PERMANENT_LEAD = 1000;
-
   private static final Attr LOCK = Types.PWD_ACCOUNT_LOCKED_TIME.attr();
   private static final Attr END = Types.LOCKOUT_END.attr();
-  private static final String MARK = Types.BAR_MARK.name();
 
   private LockEdits() {}
 
@@ -74,35 +66,7 @@ public final class LockEdits {
     return lockout.timeMillis() > lock.timeMillis() ? lockout : lock;
   }
 
-  /** The least version for the change. */
-  public static long leastVersion(List<Mod> mods, long seen) {
-    return mods.stream()
-            .anyMatch(mod -> isLock(mod) && mod.values().stream().anyMatch(Bars::isPermanent))
-        ? seen + PERMANENT_LEAD
-        : seen + 1;
-  }
-
-  /** One edit of a modify, as it goes into the change. */
-  public static Edit versioned(Edit edit, Entry current, long timeMillis) {
-    if (edit instanceof Edit.Replace replace
-        && replace.attribute().equals(LOCK.name())
-        && !Bars.isPermanent(Account.lock(current))
-        && replace.values().stream().noneMatch(Bars::isPermanent)) {
-      long seen = current.version(LOCK.name());
-      Stamp last = stamp(current, LOCK);
-      boolean winsByTime = seen > 0 && seen == last.version() && timeMillis > last.timeMillis();
-      return new Edit.Restate(LOCK.name(), winsByTime ? seen : seen + 1, replace.values());
-    }
-    // It must end a marked lockout that it has seen, even one from a clock that is ahead.
-    if (edit instanceof Edit.Replace replace
-        && replace.attribute().equals(END.name())
-        && current.version(MARK) > Math.max(timeMillis, current.version(END.name()))) {
-      return new Edit.Restate(END.name(), current.version(MARK), replace.values());
-    }
-    return edit;
-  }
-
-  private static Stamp stamp(Entry entry, Attr attr) {
+  static Stamp stamp(Entry entry, Attr attr) {
     return entry.state().attribute(attr.name()) instanceof AttributeState.Whole whole
         ? whole.stamp()
         : EntryState.IMPORTED;

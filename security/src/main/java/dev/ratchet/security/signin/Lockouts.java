@@ -8,11 +8,13 @@ import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.platform.Periodic;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.BarMark;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.LockEdits;
+import dev.ratchet.security.policy.LockVersion;
 import dev.ratchet.security.policy.Policy;
 import java.time.InstantSource;
 import java.util.Arrays;
@@ -60,7 +62,12 @@ public final class Lockouts {
 
     @Override
     public Edit versioned(Edit edit, Entry current, long timeMillis, int format) {
-      return LockEdits.versioned(edit, current, timeMillis);
+      return LockVersion.KEPT.versioned(edit, current, timeMillis);
+    }
+
+    @Override
+    public boolean givesVersionTo(Attr attr) {
+      return LockVersion.KEPT.isOwn(attr);
     }
 
     @Override

@@ -1,14 +1,14 @@
-"""Two sites of two. During a WAN cut, one site gives its single-valued attribute `desk` a
-new first name, as NAME ( 'seat' 'desk' ), and replaces an entry's value by 1. The other
-site then replaces it by 2. The cut heals.
+"""Two sites of two. During a WAN cut, one site gives its multi-valued attribute `desk` a
+new first name, as NAME ( 'seat' 'desk' ), and replaces an entry's values by 1. The other
+site then replaces them by 2. The cut heals.
 
-Expected: a single-valued attribute is won whole, by the later write: 2.
+Expected: the later replace removes the earlier value: 2.
 
-Today: the entry has both 1 and 2, on every server. The control gives the new name as
-the second one.
+Today: the entry has both 1 and 2, on every server. A later delete misses the value
+likewise. The control gives the new name as the second one.
 
-Cause: a record keeps stamps by the first name that the writer knew, and
-ShownValues.join unites the two attributes without looking at their stamps.
+Cause: a record keeps stamps by the first name that the writer knew. ShownValues.join
+cannot tell these two from two attributes that a definition has made one.
 """
 
 import time
@@ -22,7 +22,7 @@ ANN = user("ann")
 
 
 def definition(names):
-    return f"( 1.3.6.1.4.1.99999.1 NAME {names} EQUALITY caseIgnoreMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.15 SINGLE-VALUE )"
+    return f"( 1.3.6.1.4.1.99999.1 NAME {names} EQUALITY caseIgnoreMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.15 )"
 
 
 @case

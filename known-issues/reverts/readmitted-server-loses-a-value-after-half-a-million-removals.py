@@ -1,16 +1,15 @@
 """A site of two is cut off, and saves a new value of a list, and a new location, in one
-write. An operator gives the site up and removes its servers. The list then has 10,000
-other values added and removed. The site turns up again, and is readmitted with its
-disks.
+write. An operator removes its servers. The list then has 550,000 other values added and
+removed. The site turns up again, and is readmitted with its disks.
 
 Expected: the write arrives whole. If the value cannot be kept, `conflicts list` or the
 status must name the entry.
 
-Today: the location arrives and the value does not, even on the servers that showed it,
-and nothing says so. The control has 100 removals.
+Today: the location arrives and the value does not. Only the log of the server that
+forgot the removals has warned of it. The control has 10,000 removals.
 
-Cause: Forgetting does not wait for a removed server, and what it writes ends every
-older edit of the attribute, of any value.
+Cause: once removals take half of the entry's room, Forgetting no longer waits for a
+removed server, and what it writes ends every older edit of the attribute.
 """
 
 import time
@@ -48,8 +47,8 @@ def main():
         lab("stop", *FAR)
         done(lab.command("remove", *FAR, "--server", "s0"))
         near = lab.admin("s0")
-        for turn in range(100 if FAULT else 1):
-            batch = [f"value-{turn}-{n}" for n in range(100)]
+        for turn in range(55 if FAULT else 1):
+            batch = [f"value-{turn}-{n}" for n in range(10_000)]
             near.save(
                 [
                     MOD(LIST, "add", "description", batch),

@@ -1,15 +1,14 @@
 """One server of three is down. A job keeps a netgroup of 10,000 hosts up to date by
-deleting and adding values, and has replaced them 28 times by now, as a month of nightly
-runs would. Then it adds one more host.
+deleting and adding values, and has replaced them 105 times by now.
 
-Expected: the add is saved, since two servers and most voters are up, and the entry is
-small.
+Expected: every add is saved, since two servers and most voters are up, and the entry
+has few values.
 
-Today: it gets adminLimitExceeded (11), as does every new value of that attribute until
-the server returns or is removed. The control leaves that server up.
+Today: an add gets adminLimitExceeded (11), until the server returns or is removed, or
+the attribute is replaced. The control stops after 28 times.
 
-Cause: Forgetting.addTo forgets removed values only once every server has answered a
-roll call, and refuses new ones from 262,144 remembered.
+Cause: an entry's record keeps its removed values until every server has seen them, and
+they count towards its 16 MiB (Forgetting, EntrySize).
 """
 
 import time
@@ -41,10 +40,9 @@ def main():
         **SMALLEST,
     ) as lab:
         lab.settle()
-        if FAULT:
-            lab.kill("s2")
+        lab.kill("s2")
         client = lab.admin("s0")
-        for night in range(1, 29):
+        for night in range(1, 106 if FAULT else 29):
             client.must(MOD(NETGROUP, "delete", "nisNetgroupTriple", hosts(night - 1)))
             if code := client.answer(
                 MOD(NETGROUP, "add", "nisNetgroupTriple", hosts(night))

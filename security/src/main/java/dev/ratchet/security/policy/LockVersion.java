@@ -1,0 +1,94 @@
+package dev.ratchet.security.policy;
+
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.entry.Bars;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.Mod;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Types;
+import java.util.List;
+
+/**
+ * The version that one write gives pwdAccountLockedTime.
+ *
+ * <p>A mere lockout, or its lift, keeps the version that it saw, and so loses to any permanent lock
+ * that its server had not seen. The store's {@code LaterLockout} makes the later of two such writes
+ * show. A permanent lock, or its removal, has the change's version, unless it needs one that is
+ * ahead of the clock. The rest of the change must not have that, or it would beat later writes.
+ */
+public final class LockVersion {
+  /** For a write that does not touch the lock. */
+  public static final LockVersion NONE = new LockVersion(Kind.SHARED, 0);
+
+  /** For one that neither sets nor ends a permanent lock. */
+  public static final LockVersion KEPT = new LockVersion(Kind.KEPT, 0);
+
+  /** Keeps a permanent lock ahead of this many lockouts and lifts, even if its clock is behind. */
+  private static final long PERMANENT_LEAD = 1000;
+
+  private static final Attr LOCK = Types.PWD_ACCOUNT_LOCKED_TIME.attr();
+  private static final String END = Types.LOCKOUT_END.name();
+  private static final String MARK = Types.BAR_MARK.name();
+
+  private enum Kind {
+    KEPT,
+    SHARED,
+    AHEAD
+  }
+
+  private final Kind kind;
+  private final long least;
+
+  private LockVersion(Kind kind, long least) {
+    this.kind = kind;
+    this.least = least;
+  }
+
+  public static LockVersion of(Entry current, List<Mod> mods, long nowMillis) {
+    List<Mod> locks = mods.stream().filter(LockEdits::isLock).toList();
+    if (locks.isEmpty()) {
+      return NONE;
+    }
+    boolean permanent = locks.stream().anyMatch(mod -> anyPermanent(mod.values()));
+    if (!permanent && !Bars.isPermanent(Account.lock(current))) {
+      return KEPT;
+    }
+    long least = current.version(LOCK.name()) + (permanent ? PERMANENT_LEAD : 1);
+    return new LockVersion(least > nowMillis ? Kind.AHEAD : Kind.SHARED, least);
+  }
+
+  private static boolean anyPermanent(List<byte[]> values) {
+    return values.stream().anyMatch(Bars::isPermanent);
+  }
+
+  /** Whether that attribute gets a version apart from the change's. */
+  public boolean isOwn(Attr attr) {
+    return kind != Kind.SHARED && attr.equals(LOCK);
+  }
+
+  /** The least version that the lock needs the change to have. */
+  public long leastOfChange() {
+    return kind == Kind.SHARED ? least : 0;
+  }
+
+  /** One edit of a modify, as it goes into the change. */
+  public Edit versioned(Edit edit, Entry current, long timeMillis) {
+    if (!(edit instanceof Edit.Replace(String name, List<byte[]> values))) {
+      return edit;
+    } else if (name.equals(LOCK.name()) && kind != Kind.SHARED) {
+      return new Edit.Restate(name, kind == Kind.KEPT ? kept(current, timeMillis) : least, values);
+    }
+    // It must end a marked lockout that it has seen, even one from a clock that is ahead.
+    return name.equals(END) && current.version(MARK) > Math.max(timeMillis, current.version(END))
+        ? new Edit.Restate(END, current.version(MARK), values)
+        : edit;
+  }
+
+  private static long kept(Entry current, long timeMillis) {
+    long seen = current.version(LOCK.name());
+    Stamp last = LockEdits.stamp(current, LOCK);
+    boolean winsByTime = seen > 0 && seen == last.version() && timeMillis > last.timeMillis();
+    return winsByTime ? seen : seen + 1;
+  }
+}
