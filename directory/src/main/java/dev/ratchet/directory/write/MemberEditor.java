@@ -252,7 +252,7 @@ final class MemberEditor {
       }
     }
     for (MemberValue value : held) {
-      if (!kept.contains(value.key())) {
+      if (!kept.contains(value.key()) && !hasEnded(value)) {
         set(value, difference.same().test(value.key()));
       }
     }
@@ -268,7 +268,12 @@ final class MemberEditor {
   }
 
   private boolean hasEnded(StoredMembers.Forms forms) {
-    return forms.reference() instanceof MemberValue reference
+    return forms.reference() instanceof MemberValue reference && hasEnded(reference);
+  }
+
+  private boolean hasEnded(MemberValue form) {
+    return (form.edit() instanceof Edit.MemberName text ? stored.reference(text) : form)
+            instanceof MemberValue reference
         && !renewed.contains(reference.key().id())
         && ended.test(reference.key().id());
   }

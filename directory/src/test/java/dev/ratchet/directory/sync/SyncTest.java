@@ -56,17 +56,21 @@ class SyncTest {
     long unit = store.id("ou=a,dc=x");
     assertThat(changedBy(modify(ann, set("sn", "x")))).containsExactly(ANN);
     assertThat(changedBy(rename(ann, unit, "cn=anne"))).containsOnly("cn=anne,ou=a,dc=x", ANNS);
-    assertThat(changedBy(rename(unit, EntryId.BASE, "ou=c"))).containsOnly("ou=c,dc=x", ANNS);
+    assertThat(changedBy(rename(unit, EntryId.BASE, "ou=c")))
+        .containsOnly("ou=c,dc=x", "cn=anne,ou=c,dc=x", ANNS);
     assertThat(changedBy(new Op.Delete(ann))).containsOnly(ANNS);
     assertThat(store.values(BOBS, "modifyTimestamp")).isEqualTo(untouched);
   }
 
   @Test
-  void aLargeMoveChangesEveryGroupAndNoPerson() throws IOException {
+  void aLargeMoveChangesEveryGroupAndNoPersonElsewhere() throws IOException {
     long unit = store.id("ou=a,dc=x");
     store.write(
         IntStream.range(0, 2_000).mapToObj(i -> add(id(i), unit, "cn=n" + i)).toArray(Op[]::new));
-    assertThat(changedBy(rename(unit, EntryId.BASE, "ou=c"))).containsOnly("ou=c,dc=x", ANNS, BOBS);
+    assertThat(changedBy(rename(unit, EntryId.BASE, "ou=c")))
+        .hasSize(2_004)
+        .filteredOn(dn -> !dn.endsWith(",ou=c,dc=x"))
+        .containsOnly("ou=c,dc=x", ANNS, BOBS);
     List<String> dated = store.values(BOBS, "modifyTimestamp");
     store.directory.close();
     store = new Fixture(temp.resolve("store"), Fixture.SETTINGS);

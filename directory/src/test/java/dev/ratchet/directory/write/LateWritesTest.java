@@ -262,11 +262,14 @@ class LateWritesTest {
   }
 
   @Test
-  void anAddBelowItsTopDoesNotOvertakeATreeDelete() {
+  void anAddBelowItsTopDoesNotOvertakeATreeDelete() throws InterruptedException {
     here.core.pass(500);
     here.core.hold();
+    long checks = here.core.checks();
     var add = here.start(person("uid=new,ou=lab,o=h"));
+    here.core.awaitCheck(checks + 1);
     var tree = here.start(delete("ou=lab,o=h"), TREE_DELETE.forRequester(waited(500)));
+    here.core.awaitCheck(checks + 2);
     here.core.release();
     assertThat(List.of(add, tree)).allMatch(write -> write.join().saved());
   }

@@ -56,7 +56,7 @@ final class EntryPast {
         attributes.values().forEach(AttributePast::trustAuthorsServer);
       }
       if (event.author().isServer()) {
-        valuesOf(event).forEach(this::byServer);
+        byServer(valuesOf(event));
       } else if (span.includes(UndoSpan.of(event.author().command()))) {
         byAuthor(event);
         valuesOf(event).forEach(change -> attribute(change).byUndo(change, event));
@@ -71,11 +71,12 @@ final class EntryPast {
     attributes.values().forEach(AttributePast::settle);
   }
 
-  private void byServer(ValueChange change) {
-    if (change.attribute().equals(Types.MEMBER_END.name())) {
-      attribute(change).lapse(change.before());
+  /** A server's write of ends says that those members have left. */
+  private void byServer(List<ValueChange> changes) {
+    if (changes.stream().anyMatch(change -> change.attribute().equals(Types.MEMBER_END.name()))) {
+      changes.forEach(change -> attribute(change).lapse(change.before()));
     } else {
-      attribute(change).trustAuthorsServer();
+      changes.forEach(change -> attribute(change).trustAuthorsServer());
     }
   }
 

@@ -318,10 +318,14 @@ class AuthorUndoTest extends UndoFixture {
     assertThat(undo()).isEmpty();
   }
 
-  @Test
-  void aRenewalIsTakenBack() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRenewalIsTakenBack(boolean onceAnnounced) throws InterruptedException {
     as(admin, nurseForAnHour(BOB));
     passOnBoth(7_200_000);
+    while (onceAnnounced && !east.values(NURSES, "ratchetMemberEnd").isEmpty()) {
+      Thread.sleep(5);
+    }
     as(job, nurseForAnHour(BOB));
     assertThat(undo()).hasSize(1);
     assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
