@@ -18,6 +18,10 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Saved in two sites](saved-in-two-sites.md). Partly replaced by [saving-alone](saving-alone.md).
 - [Read leases within a site](read-leases.md). Replaced by [site-members-and-rounds](site-members-and-rounds.md).
 - [One rule for leases](one-rule-for-leases.md). Replaced by [site-members-and-rounds](site-members-and-rounds.md).
+- [Clocks that run at other rates](clock-rates.md)
+- [A server without the cluster's time](without-the-time.md)
+- [The survivor of a cluster of two](survivor-of-two.md)
+- [Waits for an operator that we could not remove](waits-that-no-rule-ends.md)
 - [Cut off by progress, and detours](progress-and-detours.md). Partly replaced by [saving-alone](saving-alone.md).
 - [WAN lines with a long round trip](long-lines.md). Partly replaced by [saving-alone](saving-alone.md).
 - [What a refusing site shows](what-a-refusing-site-shows.md). Replaced by [saving-alone](saving-alone.md).
@@ -110,7 +114,9 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [A large site that is short of processors](rounds-when-processors-are-short.md)
 - [A write has one date, wherever it waits](one-date-for-a-write.md)
 - [What the owner's wave waits for](what-a-wave-waits-for.md)
-- [A deposed owner's last writes: a design](deposed-owners.md). Not built yet.
+- [A deposed owner's last writes](deposed-owners.md)
+- [The versions of a conditional write's members, names and secrets](least-versions.md)
+- [One route to the owner](one-route.md)
 - [A large tree delete lists its entries](listing-a-tree.md)
 - [An undelete claims a name, but gives none](undelete-claims-a-name.md)
 - [Remembering the numbers of deleted entries](numbers-of-deleted-entries.md)
@@ -121,6 +127,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Where the disk goes at 40M entries](disk-at-forty.md)
 - [Conflicts that are derived, and never repaired](derived-tree.md)
 - [Merging by value](merging-by-value.md)
+- [Forgetting removed values while a server is absent](forgetting-and-absent-servers.md)
 - [Tombstones that can be undone](tombstones.md)
 - [Following names](following-names.md). Replaced by [bound-names](bound-names.md).
 - [Binding values to the entries that they name](bound-names.md)
@@ -195,12 +202,16 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [One password for binds, Kerberos and wifi](one-password.md)
 - [One-time codes on many masters](one-time-codes.md)
 - [A revert to before a removal gets the secret again](secret-after-a-revert.md)
+- [A removal rotates the secret without the servers that are away](secret-for-absent-servers.md)
+- [A key and its certificate change together](last-good-pair.md)
 - [Narrow roles, and a page that goes by them](delegation-and-the-desk.md)
 - [Backups that only their keys' holders can read](encrypted-backups.md)
 - [Argon2id on Java's vectors](argon2-on-vectors.md)
 - [The audit log over syslog](audit-to-syslog.md)
 - [Certificates and Kerberos tickets on servers that are reverted and cloned](certificates-and-tickets.md)
 - [Memberships that end at a set time](memberships-that-end.md)
+- [One merge rule for a membership and its end](one-rule-for-ends.md)
+- [A dynamic group follows the directory](bound-urls.md)
 - [Read-only servers](read-only-servers.md)
 - [One definition of "barred", and one of "secret"](one-definition-of-barred.md)
 - [Which account a name means](which-account-a-name-means.md)
@@ -223,12 +234,17 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Export gathers groups by sorting](export-groups.md)
 - [What an import bars and hides](what-an-import-bars.md). Partly replaced by [carrying-policies-over](carrying-policies-over.md).
 - [Following the old server](cutover.md)
+- [Following both sides](following-both-sides.md)
 - [The launcher and the lab](launcher-and-lab.md)
 - [`recover` makes one plan](one-plan.md)
 - [A backup has every site's writes, or says which it lacks](copies-from-every-site.md)
 - [What an import makes of policies, dynamic groups and repeated definitions](carrying-policies-over.md). Partly replaced by [dynamic-groups](dynamic-groups.md).
 - [A default token that is right on a stock guest](finding-the-token.md)
 - [The weekly routine without hands](hands-free-routine.md)
+- [One maintenance at a time](one-maintenance-at-a-time.md)
+- [Knowing that syslog has delivered a line](confirming-syslog.md)
+- [Repairing from a damaged store's layers](salvaged-layers.md)
+- [Recording what a write kept](what-a-write-kept.md)
 - [History and undo](history-and-undo.md). Partly replaced by [history-in-blocks](history-in-blocks.md).
 - [Moving in from Active Directory and 389-ds](way-in-from-active-directory.md)
 - [Settings that are given once](cluster-settings.md)
