@@ -64,6 +64,8 @@ record EndChore(Step step, List<StoredEnd> ends) implements WriteGuard {
   void edit(EndEditor editor) throws Refusal {
     if (!ends.stream().allMatch(editor::holds)) {
       throw Refusal.of(ResultCode.ASSERTION_FAILED, "an end has changed meanwhile");
+    } else if (isNews() && !ends.stream().allMatch(editor::hasCome)) {
+      throw Refusal.of(ResultCode.ASSERTION_FAILED, "the time has been corrected meanwhile");
     } else if (step == Step.ANNOUNCE) {
       editor.announce(ends);
     } else if (step != Step.DISCARD_MEMBERS) {

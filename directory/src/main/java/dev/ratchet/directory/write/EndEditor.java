@@ -101,6 +101,10 @@ final class EndEditor {
     idle.add(ByteBuffer.wrap(added.getLast()));
   }
 
+  boolean hasCome(StoredEnd end) {
+    return held.hasCome(end, now);
+  }
+
   boolean holds(StoredEnd end) {
     return held.of(end.end().member()).stream()
         .anyMatch(

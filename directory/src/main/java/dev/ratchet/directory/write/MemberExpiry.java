@@ -62,6 +62,9 @@ public final class MemberExpiry implements Runnable {
   @Override
   public void run() {
     try {
+      if (!replica.knowsTime()) {
+        return;
+      }
       TimedGroups groups = EndedMembers.of(directory.published());
       reviewed.keySet().retainAll(groups.ids());
       for (long id : groups.ids()) {
