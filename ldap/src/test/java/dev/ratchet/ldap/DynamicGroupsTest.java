@@ -58,6 +58,19 @@ class DynamicGroupsTest extends OneClinic {
   }
 
   @Test
+  void onlyOneEditPassesAsUnchangedSinceADate() throws Exception {
+    String group = add("bounded", "(title=bounded)");
+    for (int round = 0; round < 5; round++) {
+      String seen = admin.getEntry(group, "modifyTimestamp").getAttributeValue("modifyTimestamp");
+      ModifyRequest edit =
+          new ModifyRequest(group, new Modification(ModificationType.REPLACE, "description", seen));
+      edit.addControl(new AssertionRequestControl("(modifyTimestamp<=" + seen + ")"));
+      admin.modify(edit);
+      assertRefused(ResultCode.ASSERTION_FAILED, () -> admin.modify(edit));
+    }
+  }
+
+  @Test
   void aChainLeadsThroughIt() throws Exception {
     String inner = add("porters", "(uid=u5)");
     String outer = "cn=services," + BASE;

@@ -35,6 +35,12 @@ record EntryMatcher(Entry entry, EntryFinder lookup) {
         && entry.hasUrls()
         && LatestChange.of(lookup.published()).wasShownSinceEdit(entry, term)) {
       return true;
+    } else if (derived != null
+        && test instanceof Filter.Range until
+        && !until.greater()
+        && LatestChange.dates(attr)
+        && entry.hasUrls()) {
+      return derived.stream().anyMatch(own -> LatestChange.wasEditedBy(entry, own, until));
     } else if (derived != null) {
       // A client that syncs by time must see a change that arrived here after its last visit.
       boolean since =

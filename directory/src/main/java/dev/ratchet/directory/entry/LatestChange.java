@@ -53,6 +53,16 @@ public record LatestChange(long usn, long seconds) {
             : value(group, attr));
   }
 
+  /**
+   * Whether the group's last edit is within the bound. The fraction tells two edits of one second
+   * apart, unless the bound is the group's {@code own} date, which has none.
+   */
+  static boolean wasEditedBy(Entry group, byte[] own, Filter.Range until) {
+    return until.test(own)
+        && (new Filter.Range(until.attr(), true, until.normalized()).test(own)
+            || until.test(new LatestChange(0, 0).value(group, until.attr())));
+  }
+
   /** An assertion of a date that a search has shown holds until the group itself is edited. */
   boolean wasShownSinceEdit(Entry group, Filter.Equal term) {
     Attr attr = term.attr();
