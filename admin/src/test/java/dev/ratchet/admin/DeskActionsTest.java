@@ -17,11 +17,13 @@ import dev.ratchet.admin.desk.DeskView;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.history.ShownChange;
+import dev.ratchet.platform.Json;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.security.policy.Caller;
 import java.util.List;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,29 @@ class DeskActionsTest extends TwoStores {
     assertThatThrownBy(() -> take(reset)).hasMessageContaining("has changed");
     assertThat(security.bind(ANN, password.getBytes(UTF_8), "").join().code())
         .isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void aResetOutlastsAnEditOfAnotherAttribute() throws Exception {
+    Desk.Action reset = action("reset");
+    long checks = east.core.checks();
+    east.core.hold();
+    try (var threads = Executors.newCachedThreadPool()) {
+      threads.execute(() -> east.save(modify(ANN, "replace: title|title: new")));
+      east.core.awaitCheck(checks + 1);
+      var done = threads.submit(() -> take(reset));
+      east.core.awaitCheck(checks + 2);
+      east.core.release();
+
+      assertThat(done.get().password()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aRequestMayLeaveOutTheState() {
+    byte[] body = "{\"id\":\"1\",\"kind\":\"unlock\",\"group\":\"\"}".getBytes(UTF_8);
+
+    assertThat(Json.read(Desk.Action.class, body).state()).isEmpty();
   }
 
   @Test

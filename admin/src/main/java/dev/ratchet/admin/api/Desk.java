@@ -2,7 +2,7 @@ package dev.ratchet.admin.api;
 
 import dev.ratchet.security.signin.WrongPasswords;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
  * The bodies of the help desk's page. An entry goes by its key, as text, so a rename changes
@@ -39,11 +39,16 @@ public final class Desk {
    *
    * @param kind unlock, reset, disable, enable, undelete, join or leave
    * @param group for the last two, and otherwise empty
-   * @param state as the page showed it, which a reset and an enable need to be so still
+   * @param state as the page showed it, which a reset and an enable need to be so still. A request
+   *     may leave it out.
    */
-  public record Action(String id, String kind, String group, @Nullable String state) {
+  public record Action(String id, String kind, String group, String state) {
+    public Action {
+      state = Objects.requireNonNullElse(state, "");
+    }
+
     public Action(String id, String kind, String group) {
-      this(id, kind, group, null);
+      this(id, kind, group, "");
     }
   }
 

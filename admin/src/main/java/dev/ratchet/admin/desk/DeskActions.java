@@ -2,6 +2,7 @@ package dev.ratchet.admin.desk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.admin.api.Desk;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.entry.Bars;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
  */
 public record DeskActions(DeskView view, OperatorWrites writes) {
   private static final WriteOptions PERMISSIVE = new WriteOptions(null, false, false, true, false);
+  private static final int RESET_TRIES = 20;
 
   public Desk.Done take(Desk.Action action) {
     Entry account = view.account(action.id());
@@ -46,7 +48,7 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
   }
 
   private static Entry asShown(Entry account, Desk.Action action) {
-    if (action.state() instanceof String shown && !shown.equals(DeskView.state(account))) {
+    if (!action.state().isEmpty() && !action.state().equals(DeskView.state(account))) {
       throw new HttpRefusal(
           409, "Not done: the account has changed since this page showed it. See its history.");
     }
@@ -95,11 +97,28 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
     List<Mod> mods =
         List.of(Mod.replace(Types.USER_PASSWORD, password), Mod.replace(Types.PWD_RESET, "TRUE"));
     Desk.Done done =
-        save(
-            new ParsedWrite.Modify(account.dn(), mods),
-            unlessRenamed(account).unlessChanged(List.of(account)),
+        done(
+            writeInSameState(account, mods),
             "It must be changed at the next sign-in. The new password is");
     return new Desk.Done(done.message(), password);
+  }
+
+  /** Any edit of the account fails the write, so it is made again after one that is unrelated. */
+  private WriteResult writeInSameState(Entry account, List<Mod> mods) {
+    Entry read = account;
+    for (int tries = 1; ; tries++) {
+      WriteResult result =
+          writes.write(
+              new ParsedWrite.Modify(read.dn(), mods),
+              unlessRenamed(read).unlessChanged(List.of(read)));
+      if (tries == RESET_TRIES
+          || !result.code().equals(ResultCode.ASSERTION_FAILED)
+          || !(view.directory().get(account.id()) instanceof Entry now)
+          || !DeskView.state(now).equals(DeskView.state(account))) {
+        return result;
+      }
+      read = now;
+    }
   }
 
   private Desk.Done regroup(Entry account, Entry group, boolean joins) {
@@ -130,7 +149,10 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
   }
 
   private Desk.Done save(ParsedWrite update, WriteOptions options, String outcome) {
-    WriteResult result = writes.write(update, options);
+    return done(writes.write(update, options), outcome);
+  }
+
+  private static Desk.Done done(WriteResult result, String outcome) {
     if (!result.saved()) {
       throw new HttpRefusal(
           409,
