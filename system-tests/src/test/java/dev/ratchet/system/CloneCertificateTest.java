@@ -30,14 +30,19 @@ final class CloneCertificateTest {
   private LabServer source;
   private Path authority;
   private Process clone;
+  private String cloneHost = HOST;
 
   @BeforeEach
-  void copyMachine() throws IOException {
+  void startCluster() throws IOException {
     cluster = Cluster.up();
     source = cluster.lab().server("s1");
     authority = cluster.lab().directory().resolve("credentials-authority");
-    cluster.lab().snapshot("s1", "image");
-    Programs.run("cp", "-a", source.directory().resolve("snapshots/image"), home.resolve("data"))
+    copyMachine("image");
+  }
+
+  private void copyMachine(String image) throws IOException {
+    cluster.lab().snapshot("s1", image);
+    Programs.run("cp", "-a", source.directory().resolve("snapshots/" + image), home.resolve("data"))
         .ok();
     Programs.run("cp", "-a", cluster.lab().credentials(), home).ok();
     Files.writeString(home.resolve("generation"), "cloned");
@@ -99,8 +104,16 @@ final class CloneCertificateTest {
             HOST)
         .ok();
 
-    cluster.awaitStatus("names other servers, and not " + LabServer.HOST);
-    cluster.awaitHttpStatus("s0", "ready", 503);
+    cluster.awaitLog("s0", "reloaded the");
+    home = Files.createDirectory(home.resolve("next"));
+    cloneHost = "127.0.0.8";
+    copyMachine("later");
+    startClone("");
+
+    cluster.awaitStatus("names other servers, and not " + cloneHost);
+    eventually(() -> assertThat(readiness()).contains("its certificate is for other servers"));
+    // On a server that is no clone, the name is a balancer's.
+    cluster.awaitHttpStatus("s0", "ready", 200);
     assertThat(cluster.ratchet("status").ok()).doesNotContain("The tls-certificate ends");
   }
 
@@ -123,7 +136,7 @@ final class CloneCertificateTest {
         Files.readString(source.config())
             .replace("../credentials", "credentials")
             .replace("name = s1", "name = clone")
-            .replaceAll("(address|listen) = " + LabServer.HOST, "$1 = " + HOST);
+            .replaceAll("(address|listen) = " + LabServer.HOST, "$1 = " + cloneHost);
     Path config = Files.writeString(home.resolve("ratchet.conf"), settings + "\n" + setting);
     ProcessBuilder builder =
         new ProcessBuilder(
@@ -142,7 +155,7 @@ final class CloneCertificateTest {
             "-s",
             "--noproxy",
             "*",
-            "http://%s:%d/ready".formatted(HOST, source.ports().admin()))
+            "http://%s:%d/ready".formatted(cloneHost, source.ports().admin()))
         .ok();
   }
 
@@ -157,6 +170,6 @@ final class CloneCertificateTest {
         "-x",
         "-ZZ",
         "-H",
-        "ldap://%s:%d".formatted(HOST, source.ports().ldap()));
+        "ldap://%s:%d".formatted(cloneHost, source.ports().ldap()));
   }
 }

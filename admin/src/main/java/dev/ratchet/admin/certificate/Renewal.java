@@ -104,8 +104,9 @@ public record Renewal(Server server, Replicas replicas, AdminClient client) {
       Optional<X509Certificate> due =
           watch
               .certificate()
-              .filter(
-                  _ -> watch.isForOthers(replicas.pastAndPresent()) || watch.endsWithin(NOTICE));
+              .filter(_ ->
+                  watch.isForOthers(replicas.possibleCertificateOwners())
+                      || watch.endsWithin(NOTICE));
       if (due.isEmpty()) {
         return false;
       } else if (server.config().has(Setting.CERTIFICATE_COMMAND)) {

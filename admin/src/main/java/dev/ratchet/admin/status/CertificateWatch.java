@@ -67,7 +67,7 @@ public record CertificateWatch(ServerProcess server) {
    * Whether it names another server and not this one, as a clone's does. One that names no server
    * at all is for a balancer's name, and is right for each.
    *
-   * @param members those that have left too, since an image outlasts its server
+   * @param members see {@link Replicas#possibleCertificateOwners}
    */
   public boolean isForOthers(List<Member> members) {
     Config config = server.config();

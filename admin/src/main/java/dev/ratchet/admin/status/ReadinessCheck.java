@@ -72,7 +72,7 @@ public final class ReadinessCheck {
       samplesToRejoin = CALM_SAMPLES;
       return "it reaches too few of its site";
     }
-    if (new CertificateWatch(server).isForOthers(replicas.pastAndPresent())) {
+    if (new CertificateWatch(server).isForOthers(replicas.possibleCertificateOwners())) {
       return "its certificate is for other servers";
     }
     if (samplesToRejoin > 0 && status.catchUp() == null) {

@@ -144,7 +144,7 @@ public final class Replicas {
     try {
       status = status();
       removed = removedWithSecret();
-      everyone = pastAndPresent();
+      everyone = possibleCertificateOwners();
     } catch (HttpRefusal betweenRuns) {
       return ServerReport.without(self(), "restarting", String.valueOf(betweenRuns.getMessage()));
     }
@@ -254,6 +254,18 @@ public final class Replicas {
     return ask(replica -> replica.operator().pastAndPresent()).stream()
         .map(Replicas::member)
         .toList();
+  }
+
+  /**
+   * The servers whose certificate this one may have by mistake. An image outlasts its server, so
+   * for a clone those that have left count too. For any other, their names are free for a balancer.
+   */
+  public List<Member> possibleCertificateOwners() {
+    String address = server.config().address();
+    boolean original =
+        ask(replica -> replica.operator().pastAndPresent()).stream()
+            .anyMatch(entry -> entry.address().equals(address) && !entry.cloned());
+    return original ? members() : pastAndPresent();
   }
 
   static List<Member> members(ReplicaStatus status) {
