@@ -271,7 +271,7 @@ final class AttributePast {
     return overruledBy;
   }
 
-  private static Set<ByteBuffer> keys(List<byte[]> values) {
+  static Set<ByteBuffer> keys(List<byte[]> values) {
     return values.stream()
         .map(ByteBuffer::wrap)
         .collect(Collectors.toCollection(LinkedHashSet::new));

@@ -1,5 +1,6 @@
 package dev.ratchet.reconcile.undo;
 
+import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.Gap;
 import dev.ratchet.history.History;
@@ -11,6 +12,9 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +71,29 @@ record EntryEvents(History history, Query undone, Schema schema) {
             });
     long lastGap = gaps.stream().mapToLong(Gap::toMillis).max().orElse(0);
     events.removeIf(event -> event.stamp().timeMillis() < lastGap);
-    return events;
+    return withoutRivals(events, later);
+  }
+
+  /** See {@link FoundValues}. Members have no rivals, since they merge one by one. */
+  private List<Event> withoutRivals(List<Event> earlier, List<Event> later) {
+    Map<String, FoundValues> found = new HashMap<>();
+    later.stream()
+        .filter(event -> EntryPast.isUndone(event, undone))
+        .sorted(Comparator.comparing(Event::stamp))
+        .flatMap(event -> event.values().stream())
+        .filter(change -> MemberKind.of(change.attribute()) == null)
+        .forEach(change -> found.computeIfAbsent(change.attribute(), _ -> new FoundValues(change)));
+    List<Event> kept = new ArrayList<>();
+    for (Event event : earlier.stream().sorted(Comparator.comparing(Event::stamp)).toList()) {
+      Set<String> taken = new HashSet<>();
+      for (ValueChange change : event.values()) {
+        if (!(found.get(change.attribute()) instanceof FoundValues values) || values.take(change)) {
+          taken.add(change.attribute());
+        }
+      }
+      kept.add(with(event, taken::contains));
+    }
+    return kept;
   }
 
   private Event with(Event event, Predicate<String> wanted) {

@@ -48,6 +48,19 @@ class MeaningUndoTest extends UndoFixture {
   }
 
   @Test
+  void aLockThatHadBeatenALaterLiftReturns() {
+    String lift = "replace: pwdAccountLockedTime";
+    as(admin, modify(ANN, lift + "|pwdAccountLockedTime: 000001010000Z"));
+    asAdminInWest(modify(ANN, lift));
+    exchange();
+    assertThat(signsIn(ANN, "pw")).isFalse();
+    begin();
+    as(job, modify(ANN, lift));
+    undo();
+    assertThat(signsIn(ANN, "pw")).isFalse();
+  }
+
+  @Test
   void aLaterRenameGivesUpTheNameFromBeforeTheJob() {
     as(admin, person("uid=smith,o=h"));
     begin();
