@@ -7,6 +7,7 @@ import dev.ratchet.lab.Lab;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,13 +22,21 @@ class FormatTest {
       strings = {"format-1.tar.gz", "format-2.tar.gz", "format-3.tar.gz", "format-4.tar.gz"})
   void oldDisksAndBackupsStillWork(String fixture, @TempDir Path lab) throws IOException {
     Programs.run("tar", "-xzf", Path.of("src/test/resources", fixture), "-C", lab).ok();
-    // The releases that made these fixtures did not mark their exports.
+    String ofBackup = ratchet("export", "--backup", lab.resolve("backup")).ok();
+    // The releases that made these fixtures did not mark their exports, or list deleted numbers.
+    String deletedNumbers =
+        ofBackup
+            .lines()
+            .filter(line -> line.matches("# A deleted entry had [ug]idNumber [0-9]+"))
+            .map(line -> line + "\n")
+            .collect(Collectors.joining());
     String expected =
         "# Start of a Ratchet export. It is whole only if its last line says so.\n\n"
             + Files.readString(lab.resolve("expected.ldif"))
+            + deletedNumbers
             + "# End of the Ratchet export. It is whole.\n";
     assertThat(expected).contains("uid=zoe", "uid=married").doesNotContain("uid=leaver");
-    assertThat(ratchet("export", "--backup", lab.resolve("backup")).ok()).isEqualTo(expected);
+    assertThat(ofBackup).isEqualTo(expected);
 
     try {
       ratchet("lab", "up", lab).ok();

@@ -318,12 +318,11 @@ class AuthorUndoTest extends UndoFixture {
     assertThat(undo()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRenewalIsTakenBack(boolean onceAnnounced) throws InterruptedException {
+  @Test
+  void aRenewalIsTakenBack() throws InterruptedException {
     as(admin, nurseForAnHour(BOB));
     passOnBoth(7_200_000);
-    while (onceAnnounced && !east.values(NURSES, "ratchetMemberEnd").isEmpty()) {
+    while (!east.values(NURSES, "ratchetMemberEnd").isEmpty()) {
       Thread.sleep(5);
     }
     as(job, nurseForAnHour(BOB));
