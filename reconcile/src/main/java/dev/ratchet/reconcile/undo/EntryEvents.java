@@ -41,7 +41,8 @@ record EntryEvents(History history, Query undone, Schema schema) {
 
   /**
    * The earlier changes of what the author has written, which the author's server may not have
-   * seen. Those before a gap say nothing, since they may have been overwritten in it.
+   * seen. Those before a gap say nothing, since they may have been overwritten in it. Nor do those
+   * up to an earlier undo, whose backdated stamp may sort before what it undid.
    */
   List<Event> before(long entry, List<Event> later) {
     Set<String> written =
@@ -70,7 +71,13 @@ record EntryEvents(History history, Query undone, Schema schema) {
               }
             });
     long lastGap = gaps.stream().mapToLong(Gap::toMillis).max().orElse(0);
-    events.removeIf(event -> event.stamp().timeMillis() < lastGap);
+    long lastUndo =
+        events.stream()
+            .filter(event -> UndoSpan.of(event.author().command()) != null)
+            .mapToLong(event -> event.stamp().timeMillis())
+            .max()
+            .orElse(-1);
+    events.removeIf(event -> event.stamp().timeMillis() < Math.max(lastGap, lastUndo + 1));
     return withoutRivals(events, later);
   }
 

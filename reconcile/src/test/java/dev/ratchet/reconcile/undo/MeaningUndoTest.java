@@ -10,8 +10,10 @@ import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.request.WriteOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +60,21 @@ class MeaningUndoTest extends UndoFixture {
     as(job, modify(ANN, lift));
     undo();
     assertThat(signsIn(ANN, "pw")).isFalse();
+  }
+
+  @Test
+  void whatAnEarlierUndoTookBackStaysOut() throws Exception {
+    as(admin, modify(ANN, "replace: title|title: nurse"));
+    begin();
+    WriteOptions conditional =
+        WriteOptions.NONE.asserting(Filter.create("(title=nurse)")).needingOwner();
+    var first = east.parse(modify(ANN, "replace: title|title: first"));
+    assertThat(security.write(job, first, conditional).join().saved()).isTrue();
+    undo();
+    begin();
+    as(job, modify(ANN, "replace: title|title: second"));
+    undo();
+    assertThat(east.values(ANN, "title")).containsExactly("nurse");
   }
 
   @Test
