@@ -13,10 +13,12 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
+@Isolated("Its seeds would queue behind every other test, within its own time limit.")
 class RandomSeedsTest {
   @Test
   void firstSeedsKeepEveryPromise() {
