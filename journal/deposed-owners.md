@@ -38,7 +38,7 @@ No clock is needed, so an owner that stamps after a hidden pause does no harm ei
 | Two owners may both journal one change | The first design had two copies, which meant two deletions and two events in the history. Instead each claim's changes have an origin of their own, a hash of the claim. They are then one change, and the vector drops the second. |
 | Where open intents live | In the ledger, up to 4 MiB and one more change. A layer's head drops an intent once it has the change. |
 | A busy counter | The open intents are a second tail for the write checks, so many steps share one ballot. A refusal that rests on an intent waits for it. |
-| Plain writes at the owner | They do not see intents, which may be void, and do not wait for them. They merge with the change as another server's writes would. |
+| Plain writes at the owner | They do not see intents, which may be void, and their edits merge with the change as another server's would. One waits only if an intent touches a name or place that it relies on, and no longer than that intent's client. |
 | An intent whose owner has died | A voter that holds one for 3 s asks for an owner. Otherwise a delete could take effect with the next conditional write, months later. |
 | Forgetting removals | A roll call also waits for the intents that it has found. |
 

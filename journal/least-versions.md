@@ -13,11 +13,13 @@ That does not work where a version must rise, as for a password, whose version e
 | The time at which the owner last heard every site | Not built. It rests on clocks, and misses a write that was stamped and not yet saved. |
 | **The version that was read, plus one, for each edit** | Built. It was rejected once because a deposed owner's longer chain would win. With [intents](deposed-owners.md) there is one chain. |
 
+The step became two, since an `undo` takes the version plus one, and [won the tie](bugs/undo-in-a-cut-erases-a-later-conditional-write.md).
+
 Edits of one value got a version of their own for this, in format 5. Secrets and account state move together, so that a password and its keys win or lose as one.
 A password's version was also its date, which voids older Kerberos tickets, so such a write stamps a mark with the true date.
 
 ## What keeps the clock's version
 
-Some versions are compared with times: those of a timed lockout, of `memberURL`, and of the members of a group with timed ones. In `cn=config` a low version means that a rule once had a limit.
+Some versions are compared with times: those of a timed lockout, of `memberURL`, and of the members of a group with timed ones. A token's secret and drift are compared with each other. In `cn=config` a low version means that a rule once had a limit.
 
 No version can order two replaces of members, keys or classes, which are stored as edits of different values.

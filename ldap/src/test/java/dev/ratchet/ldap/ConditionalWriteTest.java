@@ -260,6 +260,31 @@ class ConditionalWriteTest extends OneClinic {
   }
 
   @Test
+  void aSwapAwaitsWhatOtherClientsOfItsServerHaveWritten() throws Exception {
+    CompletableFuture<OwnerRequest> waiting = new CompletableFuture<>();
+    owner.route = waiting::complete;
+    clinic.replica.holdsWaiters = true;
+    try (LDAPConnection client = clinic.admin();
+        LDAPConnection editor = clinic.admin()) {
+      clinic.replica.showTogether(2);
+      long before = clinic.security.lastStampedUsn();
+      var _ = client.asyncModify(modify(user(40), "replace: sn|sn: Plain", null), null);
+      Expect.eventually(() -> clinic.security.lastStampedUsn() > before);
+      var swap =
+          editor.asyncModify(modify(user(40), "delete: sn|sn: Name40|-|add: sn|sn: x", null), null);
+      owner.forward(waiting.join());
+      Expect.eventually(() -> !clinic.replica.waiters.isEmpty());
+
+      admin.modify(modify(user(41), "replace: title|title: x", null));
+      clinic.replica.waiters.remove().finish(true);
+
+      assertThat(swap.get().getResultCode()).isEqualTo(ResultCode.NO_SUCH_ATTRIBUTE);
+    } finally {
+      clinic.replica.holdsWaiters = false;
+    }
+  }
+
+  @Test
   void aRefusalIsToldFromAnUnknownOutcome() {
     owner.route = request -> request.failed(false);
     refused(ResultCode.UNAVAILABLE, () -> admin.modify(modify(user(24), INCREMENT, null)));

@@ -162,6 +162,11 @@ public final class Security implements AutoCloseable {
     return writer.pauses();
   }
 
+  /** See {@link Writer#lastStampedUsn}. */
+  public long lastStampedUsn() {
+    return writer.lastStampedUsn();
+  }
+
   /** From now on, a sign-in replaces a fast hash with Argon2id. */
   public void upgradeFastHashes() {
     upgrades.enable();

@@ -65,6 +65,7 @@ final class Attempt implements Write {
   private boolean slowToPlan;
   private @Nullable Accepted accepted;
   private long usn;
+  private long intentUsn;
   private @Nullable Entry preRead;
   private @Nullable Entry edited;
   private @Nullable PostRead postRead;
@@ -175,7 +176,7 @@ final class Attempt implements Write {
       if (catchUp != null) {
         return new Verdict.Refuse(0);
       }
-      Unshown unshown = new Unshown(tail, basisUsn, writer.intended(), draft.intended());
+      Unshown unshown = new Unshown(tail, basisUsn, writer.intended(), draft);
       requireFresh(unshown);
       Entry target = operation == null ? null : operation.target();
       PendingEntry pending = target == null ? null : unshown.modified(target.id());
@@ -189,7 +190,8 @@ final class Attempt implements Write {
       if (operation == null || plan == null) {
         return new Verdict.Refuse(pending == null ? 0 : pending.lastUsn());
       }
-      return accept(operation, plan, draft, unshown);
+      catchUp = draft.defers() ? null : writer.undecided().touching(reads.keys());
+      return catchUp == null ? accept(operation, plan, draft, unshown) : new Verdict.Refuse(0);
     } catch (StaleException e) {
       stale = true;
       return new Verdict.Refuse(e.usn());
@@ -294,8 +296,12 @@ final class Attempt implements Write {
     accepted = new Accepted(payload, ops);
     if (!draft.defers()) {
       entersJournal(draft.usn());
-    } else if (changesRelations()) {
-      writer.intended().touch(ReadKey.RELATIONS, draft.usn());
+    } else {
+      intentUsn = draft.usn();
+      writer.undecided().add(stamp, payload);
+      if (changesRelations()) {
+        writer.intended().touch(ReadKey.RELATIONS, intentUsn);
+      }
     }
     return new Verdict.Accept(version, payload);
   }
@@ -303,6 +309,8 @@ final class Attempt implements Write {
   @Override
   public void entersJournal(long at) {
     usn = at;
+    writer.stamped(usn);
+    writer.undecided().end(intentUsn);
     Accepted change = Objects.requireNonNull(accepted);
     accepted = null;
     writer.tail().expect(change.payload, change.ops);
@@ -337,18 +345,19 @@ final class Attempt implements Write {
   /**
    * A write that has waited for long enough to be given up gets the version of its arrival, so it
    * loses to a newer one that this server has yet to see. It would beat one that the server has
-   * seen, and is refused instead.
+   * seen, and is refused instead. A swap loses to all that its client's server has stamped since.
    */
   private long versionTime(Plan checked, long arrived, Draft draft) throws Refusal {
+    boolean swaps = draft.defers() && job.swapsWithoutCondition();
     if (draft.timeMillis() - arrived < Pauses.GIVING_UP_MILLIS) {
-      return draft.timeMillis();
+      return swaps ? arrived - 1 : draft.timeMillis();
     }
     WriteDates.Newer newer = writer.dates().newerThan(arrived, draft.timeMillis());
     if (newer.anyUnder(checked, job.judgedByCondition(), writer.directory().schema())
         || namesFound.stream().anyMatch(newer::has)) {
       throw Requester.overtaken();
     }
-    return arrived;
+    return swaps ? arrived - 1 : arrived;
   }
 
   private List<Edit> guarded(List<Edit> checked, Entry before, Draft draft) {
@@ -385,6 +394,9 @@ final class Attempt implements Write {
   @Override
   public void finish(Outcome outcome) {
     writer.release(this);
+    if (accepted != null) {
+      writer.undecided().end(intentUsn);
+    }
     switch (outcome) {
       case SAVED, SAVED_ALONE -> {
         job.noteAlone(outcome == Outcome.SAVED_ALONE);

@@ -99,7 +99,10 @@ final class DependentEdits {
 
   /** What such a value means depends on its version, which must stay the clock's. */
   static boolean isDatedByVersion(AttributeType type) {
-    return type.equals(Types.MEMBER_END) || type.equals(BoundUrls.ATTR.type());
+    return type.equals(Types.MEMBER_END)
+        || type.equals(BoundUrls.ATTR.type())
+        || type.name().equalsIgnoreCase("oathSecret")
+        || type.name().equalsIgnoreCase("oathTOTPTimeStepDrift");
   }
 
   private static @Nullable String attributeOf(Edit edit) {

@@ -143,7 +143,7 @@ final class LeastVersions {
   /** What the server writes along with a password, such as its keys, must win or lose with it. */
   private long versionOf(String name, boolean movesAccount) {
     AttributeType type = type(name);
-    if (type.equals(Types.LOCKOUT_END)) {
+    if (type.equals(Types.LOCKOUT_END) || DependentEdits.isDatedByVersion(type)) {
       // Lockouts are ordered by their times: see LaterLockout.
       return clockVersion;
     } else if (movesAccount && isOfAccount(type)) {
@@ -172,8 +172,9 @@ final class LeastVersions {
     return stamping.secret().test(type) || type.view() != null;
   }
 
+  /** Leaves the next version to a backdated write, such as an undo's, which must lose. */
   private long above(long seen) {
-    return Math.min(job.guard().version(before, seen, 0), clockVersion);
+    return Math.min(job.guard().version(before, seen + 1, 0), clockVersion);
   }
 
   private AttributeType type(String name) {

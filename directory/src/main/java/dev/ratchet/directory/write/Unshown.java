@@ -2,6 +2,7 @@ package dev.ratchet.directory.write;
 
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.model.Change;
+import dev.ratchet.model.Write;
 import java.util.List;
 import java.util.SequencedCollection;
 import java.util.function.Predicate;
@@ -47,9 +48,13 @@ final class Unshown {
 
   private final List<Part> parts;
 
-  Unshown(Tail tail, long basisUsn, Intended intended, SequencedCollection<Change> open) {
+  Unshown(Tail tail, long basisUsn, Intended intended, Write.Draft draft) {
     Part journaled = new Part(tail, basisUsn);
-    if (open.isEmpty()) {
+    SequencedCollection<Change> open = draft.intended();
+    if (!draft.defers()) {
+      // Its draft names no intents, even while some are open.
+      parts = List.of(journaled);
+    } else if (open.isEmpty()) {
       intended.close(intended.lastUsn);
       parts = List.of(journaled);
     } else {

@@ -165,6 +165,12 @@ final class WriteJob {
     return Counters.in(options.needsOwner() ? options.askedOf(update) : List.of());
   }
 
+  boolean swapsWithoutCondition() {
+    return assertion == null
+        && counters().isEmpty()
+        && Counters.swapAnyValue(options.askedOf(update));
+  }
+
   /** Whether a write of another entry can change the truth of its assertion. */
   boolean assertsOnRelations() {
     return assertion != null && assertion.leaves().anyMatch(Relations::decide);

@@ -52,6 +52,8 @@ public final class Writer implements AutoCloseable {
   private final Predicate<AttributeType> secret;
   private final Tail tail = new Tail();
   private final Unshown.Intended intended = new Unshown.Intended();
+  private final UndecidedWrites undecided = new UndecidedWrites();
+  private volatile long lastStampedUsn;
   private final Pauses pauses;
   private final DynamicGroups dynamicGroups;
   private final MemberHints hints = new MemberHints();
@@ -250,6 +252,19 @@ public final class Writer implements AutoCloseable {
 
   Unshown.Intended intended() {
     return intended;
+  }
+
+  UndecidedWrites undecided() {
+    return undecided;
+  }
+
+  void stamped(long usn) {
+    lastStampedUsn = usn;
+  }
+
+  /** The USN of the last write that this server has made. It may not be shown yet. */
+  public long lastStampedUsn() {
+    return lastStampedUsn;
   }
 
   void release(Attempt attempt) {

@@ -144,6 +144,17 @@ class DependentEditsTest {
     assertThat(here.values(ANN, "title")).containsExactlyInAnyOrder("earlier", "later");
   }
 
+  @Test
+  void aSwapLosesToAReplaceThatWasMadeSinceItsArrival() {
+    begin("replace: title|title: old");
+    asOwner(here, "delete: title|title: old|-|add: title|title: swap", null);
+    assertThat(here.entry(ANN).version("title")).isLessThan(here.core.now);
+    there.save(modify(ANN, "replace: title|title: plain"));
+    here.core.pull(there.core);
+
+    assertThat(here.values(ANN, "title")).containsExactly("plain");
+  }
+
   private void begin(String modification) {
     here.save(modify(ANN, modification));
     there.core.pull(here.core);

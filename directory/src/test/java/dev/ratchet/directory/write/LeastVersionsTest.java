@@ -72,8 +72,31 @@ class LeastVersionsTest {
     long version = here.entry(NURSES).version("userPassword");
     conditional("replace", "userPassword", "new");
 
-    assertThat(here.entry(NURSES).version("userPassword")).isEqualTo(version + 1);
+    assertThat(here.entry(NURSES).version("userPassword")).isEqualTo(version + 2);
     assertThat(PasswordDate.millisOf(here.entry(NURSES))).isEqualTo(here.core.now);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manager", "userPassword"})
+  void aBackdatedWriteStillLoses(String attribute) throws Exception {
+    plain(here, "replace", attribute, BOB);
+    merge();
+    conditional("replace", attribute, ANN);
+    there.core.pass(1000);
+    var undo =
+        there.start(edit("replace", attribute, CAT), WriteOptions.NONE.backdated(Long.MAX_VALUE));
+    assertThat(undo.join().saved()).isTrue();
+
+    merge();
+    assertThat(there.values(NURSES, attribute)).containsExactly(ANN);
+  }
+
+  @Test
+  void aTokensSecretKeepsTheClocksVersion() throws Exception {
+    plain(here, "replace", "oathSecret", "old");
+    conditional("replace", "oathSecret", "new");
+
+    assertThat(here.entry(NURSES).version("oathSecret")).isEqualTo(here.core.now);
   }
 
   private void plain(WritableStore server, String verb, String attribute, String value) {

@@ -76,6 +76,25 @@ class UnshownTest {
     assertThat(owner.values(BOB, "title")).containsExactly("plain");
   }
 
+  @Test
+  void aPlainWriteHidesNoIntentFromLaterConditions() throws Exception {
+    var _ = check(modify(BOB, "replace: title|title: taken"), "(!(title=*))");
+    var _ = check(modify(ANN, "replace: title|title: x"), "(uid=ann)");
+    owner.save(modify(NURSES, "replace: description|description: plain"));
+    assertAfterCommit(
+        check(modify(BOB, "replace: title|title: mine"), "(!(title=*))"),
+        ResultCode.ASSERTION_FAILED);
+  }
+
+  @Test
+  void aPlainWriteWaitsOnlyForAnIntentThatExcludesIt() throws Exception {
+    var _ = check(delete(BOB), "(uid=bob)");
+    var renewal = owner.start(modify(BOB, "replace: title|title: renewed"), WriteOptions.NONE);
+    owner.core.awaitCheck(2);
+    owner.save(modify(ANN, "replace: title|title: plain"));
+    assertAfterCommit(renewal, ResultCode.NO_SUCH_OBJECT);
+  }
+
   private CompletableFuture<WriteResult> check(String ldif, String assertion) throws Exception {
     long checks = owner.core.checks();
     var result =

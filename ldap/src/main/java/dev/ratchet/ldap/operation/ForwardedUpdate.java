@@ -102,8 +102,9 @@ final class ForwardedUpdate implements OwnerRequest {
       return null;
     }
     // A pipelined update starts once those before it have stamps, and must be checked against them.
-    SessionToken seen =
-        run.replica.sessionToken(Math.max(run.directory.seenUsn(), requester.lastStampedUsn()));
+    // One without a condition would beat other clients' earlier writes, so it must see those too.
+    long stamped = hasFallback() ? run.security.lastStampedUsn() : requester.lastStampedUsn();
+    SessionToken seen = run.replica.sessionToken(Math.max(run.directory.seenUsn(), stamped));
     long waited = requester.waitedMillis();
     OptionalLong arrived =
         run.replica.format() >= Format.FIFTH
