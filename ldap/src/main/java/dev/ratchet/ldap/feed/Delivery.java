@@ -18,16 +18,6 @@ interface Delivery {
     return false;
   }
 
-  /** Whether a whole result has left entries of this delivery's making that the client keeps. */
-  default boolean needsSweep() {
-    return false;
-  }
-
-  /** Deletes some of those, and returns whether there were any. */
-  default boolean sweep(FeedCookie held, BerWriter out) {
-    return false;
-  }
-
   default long heldBytes() {
     return 0;
   }

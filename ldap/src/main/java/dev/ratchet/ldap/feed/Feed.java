@@ -171,14 +171,7 @@ public final class Feed {
         return null;
       }
     }
-    if (current.needsSweep()) {
-      // A search that persists ends its refresh here. At a later end, OpenLDAP would delete all.
-      FeedCookie cookie = cookie();
-      writer.phaseEnded(cookie, true, persists, out);
-      refreshing = !persists;
-      current.beginSweep(cookie);
-      return null;
-    } else if (!persists) {
+    if (!persists) {
       return writer.done(cookie(), current.whole());
     } else if (refreshing) {
       writer.phaseEnded(cookie(), current.whole(), true, out);

@@ -26,7 +26,6 @@ final class FeedPass {
   private Delivery delivery;
   private @Nullable ChangedEntries changes;
   private @Nullable Matches all;
-  private @Nullable FeedCookie heldInSweep;
   private List<List<UUID>> gone = List.of();
   private long[] present = {};
   private int goneSent;
@@ -56,17 +55,6 @@ final class FeedPass {
     return all != null;
   }
 
-  /** After the last step: whether deletes must follow the end of the whole result. */
-  boolean needsSweep() {
-    return whole() && delivery.needsSweep();
-  }
-
-  /** The whole result has ended with that cookie. The steps that follow send those deletes. */
-  void beginSweep(FeedCookie held) {
-    all = null;
-    heldInSweep = held;
-  }
-
   boolean sentAny() {
     return goneSent + entriesSent > 0;
   }
@@ -81,9 +69,7 @@ final class FeedPass {
 
   /** Does a little work, and returns whether any is left. */
   boolean step(BerWriter out) throws LDAPException {
-    if (heldInSweep instanceof FeedCookie held) {
-      return delivery.sweep(held, out);
-    } else if (changes instanceof ChangedEntries gathering) {
+    if (changes instanceof ChangedEntries gathering) {
       if (!gathering.step()) {
         changes = null;
         take(gathering);

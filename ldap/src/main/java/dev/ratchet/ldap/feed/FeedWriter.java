@@ -26,6 +26,7 @@ public final class FeedWriter {
   private static final int ID_SET = 0xA3;
   private static final int ADD = 1;
   private static final int MODIFY = 2;
+  private static final int DELETE = 3;
   private static final byte[] TRUE = {(byte) 0xFF};
   private static final byte[] FALSE = {0};
 
@@ -59,6 +60,20 @@ public final class FeedWriter {
     if (entryCsn != null) {
       all.add(Attribute.of(entryCsn, List.of(numbers.forEntry())));
     }
+    inState(refreshing ? ADD : MODIFY, uuid, dn, all, held, out);
+  }
+
+  void deleted(UUID uuid, byte[] dn, BerWriter out) {
+    inState(DELETE, uuid, dn, List.of(), null, out);
+  }
+
+  private void inState(
+      int kind,
+      UUID uuid,
+      byte[] dn,
+      List<Attribute> all,
+      @Nullable FeedCookie held,
+      BerWriter out) {
     int message = begin(out);
     entries.write(dn, all, out);
     int controls = out.begin(Tag.CONTROLS);
@@ -66,7 +81,7 @@ public final class FeedWriter {
     out.text(Tag.OCTETS, STATE_OID);
     int value = out.begin(Tag.OCTETS);
     int state = out.begin(Tag.SEQUENCE);
-    out.integer(Tag.ENUMERATED, refreshing ? ADD : MODIFY);
+    out.integer(Tag.ENUMERATED, kind);
     out.octets(Tag.OCTETS, bytes(uuid));
     if (held != null) {
       out.octets(Tag.OCTETS, held.encode(numbers.withinPass()));

@@ -38,7 +38,7 @@ final class OpenLdapDelivery implements Delivery {
   private static final List<Attribute> GLUE =
       List.of(glue("structuralObjectClass"), glue("objectClass"));
 
-  private static final int CLEARINGS_A_MESSAGE = 8192;
+  private static final int CLEARINGS_A_SWEEP = 512;
   private static final int UUID_BYTES = 40;
 
   private final FeedView view;
@@ -53,10 +53,11 @@ final class OpenLdapDelivery implements Delivery {
   private final GlueSeries shelves = new GlueSeries();
   private PlainDelivery plain;
   private long goneCount;
-  private boolean moved;
 
-  /** Set by a move, until a decoy has been deleted. */
-  private @Nullable Dn lastBase;
+  /** Set by the first move. The shelves lie below it. */
+  private @Nullable Dn top;
+
+  private boolean needsDecoy;
 
   /** {@code anyMayHaveMoved} if the copy may hold names of which this server has no record. */
   OpenLdapDelivery(
@@ -132,33 +133,37 @@ final class OpenLdapDelivery implements Delivery {
 
   @Override
   public boolean finish(BerWriter out) {
-    if (lastBase instanceof Dn base && !gone.isEmpty()) {
-      deleteDecoy(base, out);
-      lastBase = null;
-    } else if (moved && !gone.isEmpty()) {
-      plain.gone(gone.remove(), out);
-    } else {
-      return !baseline.isWhole() && sweep(plain.held(), out);
-    }
-    return true;
-  }
-
-  /** The end of a whole result deletes only the glue that matches its filter. */
-  @Override
-  public boolean needsSweep() {
-    return moved && view.isFiltered();
-  }
-
-  @Override
-  public boolean sweep(FeedCookie held, BerWriter out) {
-    if (placeholders.size() > 0) {
-      plain.writer().gone(placeholders.take(CLEARINGS_A_MESSAGE), held, out);
-    }
-    if (shelves.size() == 0) {
+    if (!(top instanceof Dn base)) {
       return false;
+    } else if (gone.isEmpty()) {
+      return sweep(base, out);
+    } else if (needsDecoy) {
+      deleteDecoy(base, out);
+      needsDecoy = false;
+    } else {
+      deleteGlue(gone.remove(), base, out);
     }
-    plain.writer().gone(shelves.take(2 * CLEARINGS_A_MESSAGE), held, out);
     return true;
+  }
+
+  /** Deletes some placeholders and shelves, and returns whether there were any. */
+  private boolean sweep(Dn base, BerWriter out) {
+    boolean any = shelves.size() > 0;
+    deleteGlue(placeholders.take(CLEARINGS_A_SWEEP), base, out);
+    deleteGlue(shelves.take(2 * CLEARINGS_A_SWEEP), base, out);
+    return any;
+  }
+
+  /**
+   * Newer releases of OpenLDAP spare glue in a set of deleted IDs, and at the end of a whole
+   * result. They take it by a message of its own, in which only the ID counts.
+   */
+  private void deleteGlue(List<UUID> uuids, Dn base, BerWriter out) {
+    uuids.forEach(uuid -> plain.writer().deleted(uuid, bytes(nameOf(uuid, base)), out));
+  }
+
+  private static Dn nameOf(UUID glue, Dn parent) {
+    return parent.child(Rdn.of("cn=" + glue));
   }
 
   @Override
@@ -208,16 +213,16 @@ final class OpenLdapDelivery implements Delivery {
    * that is there, and steps aside too with that entry's children. Those are sent in their turn.
    */
   private void clearName(Entry entry, List<Attribute> attributes, Dn base, BerWriter out) {
-    if (!baseline.isWhole() && placeholders.size() == CLEARINGS_A_MESSAGE) {
-      sweep(plain.held(), out);
+    if (placeholders.size() == CLEARINGS_A_SWEEP) {
+      sweep(base, out);
     }
-    if (!moved && !baseline.isWhole()) {
+    if (top == null && !baseline.isWhole()) {
       // A pass that ends here leaves entries on shelves, which only a whole result removes.
       plain = plain.holding(plain.held().needingWholeResult());
       plain.writer().newCookie(plain.held(), out);
     }
-    moved = true;
-    lastBase = base;
+    top = base;
+    needsDecoy = true;
     Rdn rdn = entry.dn().rdn();
     Dn ownPlace = newShelf(base, out).child(rdn);
     Dn placeholdersPlace = newShelf(base, out).child(rdn);
@@ -230,7 +235,7 @@ final class OpenLdapDelivery implements Delivery {
 
   private Dn newShelf(Dn base, BerWriter out) {
     UUID uuid = shelves.next();
-    Dn shelf = base.child(Rdn.of("cn=" + uuid));
+    Dn shelf = nameOf(uuid, base);
     writeGlue(uuid, shelf, out);
     return shelf;
   }
@@ -238,8 +243,8 @@ final class OpenLdapDelivery implements Delivery {
   /** After a move out of glue, OpenLDAP's next delete takes the parent too, if that is a leaf. */
   private void deleteDecoy(Dn base, BerWriter out) {
     UUID decoy = UUID.randomUUID();
-    writeGlue(decoy, newShelf(base, out).child(Rdn.of("cn=" + decoy)), out);
-    plain.gone(List.of(decoy), out);
+    writeGlue(decoy, nameOf(decoy, newShelf(base, out)), out);
+    deleteGlue(List.of(decoy), base, out);
   }
 
   /** A write of the top entry erases the cookie that is stored there, so it brings that again. */
