@@ -597,7 +597,7 @@ public final class Security implements AutoCloseable {
             dn.toString(),
             client,
             dn.equals(configuration.rootDn()),
-            List.of(matched),
+            Account.proved(entry, matched),
             Account.passwordVersion(entry),
             BarMark.of(entry),
             mustChange ? Standing.MUST_CHANGE_PASSWORD : Standing.GOOD);

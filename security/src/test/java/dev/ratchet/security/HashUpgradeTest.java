@@ -32,6 +32,30 @@ class HashUpgradeTest extends TwoServers {
   }
 
   @Test
+  void anIdleConnectionLastsAsLongAsTheUpgradeOfItsPassword() throws Exception {
+    Caller idle = other.signIn(BOB);
+    Caller idleThroughout = other.signIn(BOB);
+    pass(5000);
+    upgrade(BOB);
+    String upgraded = server.values(BOB, "userPassword").getFirst();
+    server.save(modify(BOB, "add: userPassword|userPassword: next"));
+    heal();
+    assertThat(reads(other, idle, other.entry(BOB), "cn")).isTrue();
+    other.save(modify(BOB, "delete: userPassword|userPassword: " + upgraded));
+    assertThat(reads(other, idle, other.entry(BOB), "cn")).isFalse();
+    assertThat(reads(other, idleThroughout, other.entry(BOB), "cn")).isFalse();
+  }
+
+  @Test
+  void anotherAccountsUpgradeKeepsNoConnection() throws Exception {
+    Caller bob = server.signIn(BOB);
+    pass(5000);
+    upgrade(ANN);
+    server.save(set(BOB, "userPassword", server.values(ANN, "userPassword").getFirst()));
+    assertThat(reads(server, bob, server.entry(BOB), "cn")).isFalse();
+  }
+
+  @Test
   void thePasswordKeepsItsOnePlaceInTheHistory() throws Exception {
     server.save(policy("pwdInHistory: 2"));
     server.save(modify(BOB, "replace: userPassword|userPassword: " + hash("pw")));

@@ -227,6 +227,18 @@ class LockoutTest extends TwoServers {
     assertThat(server.signsIn(BOB, "new")).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0000010100Z", "0000010100.0Z", "000001010100+0100"})
+  void thePermanentLockHoldsInEverySpelling(String time) {
+    other.save(set(BOB, "pwdAccountLockedTime", time));
+    assertThat(other.signsIn(BOB, "pw")).isFalse();
+    pass(60_000);
+    server.save(LOCKOUT_AND_TITLE);
+    heal();
+    pass(3_600_000);
+    assertThat(server.signsIn(BOB, "pw")).isFalse();
+  }
+
   @Test
   void aResetLiftsNoPermanentLockThatItHadNotSeen() {
     other.save(modify(BOB, "add: pwdAccountLockedTime|pwdAccountLockedTime: 000001010000Z"));

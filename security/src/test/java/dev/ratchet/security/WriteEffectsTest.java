@@ -47,6 +47,20 @@ class WriteEffectsTest extends TwoServers {
   }
 
   @Test
+  void noSecretNamesAnEntryUnlessACopyBringsIt() throws Exception {
+    server.save(modify("cn=schema", "add: attributeTypes|attributeTypes: " + PIN));
+    String device = "dn: %s,o=h|objectClass: device|objectClass: extensibleObject|cn: door";
+    server.save(device.formatted("cn=door"));
+    for (String rdn : List.of("doorPin=1234", "cn=door+nisSecretKey=1234")) {
+      assertThat(server.code(server.admin, device.formatted(rdn))).isEqualTo(64);
+      assertThat(server.code(server.admin, rename("cn=door,o=h", rdn, null))).isEqualTo(64);
+    }
+    assertThat(reproduce(device.formatted("doorPin=1234"))).isZero();
+    server.save(rename("doorPin=1234,o=h", "doorPin=1234", LAB));
+    server.save(rename("doorPin=1234," + LAB, "cn=door", null));
+  }
+
+  @Test
   void anAdmittedGroupIsNotDeleted() {
     server.save(
         "dn: cn=all,o=h|objectClass: groupOfNames|member: " + NURSES + "|member: " + BOB,

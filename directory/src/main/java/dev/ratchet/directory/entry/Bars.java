@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.state.LaterLockout;
 import dev.ratchet.schema.Attr;
-import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +17,7 @@ public final class Bars {
 
   /** Whether a pwdAccountLockedTime is no lockout, but a lock that only an administrator lifts. */
   public static boolean isPermanent(byte @Nullable [] lock) {
-    return lock != null
-        && (new String(lock, UTF_8).startsWith(LaterLockout.PERMANENT)
-            || Times.parse(lock) == null);
+    return lock != null && LaterLockout.isPermanent(lock);
   }
 
   public static boolean disabled(Entry account) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * still says when it was made.
  */
 public final class LaterLockout {
-  /** How the value of a permanent lock begins. */
-  public static final String PERMANENT = "000001010000";
+  /** How the value of a permanent lock usually begins. */
+  private static final String PERMANENT = "000001010000";
+
+  private static final Instant PERMANENT_TIME = Instant.parse("0000-01-01T00:00:00Z");
 
   /** The option of the bar mark that a permanent lock stamps. */
   public static final String PERMANENT_OPTION = ";x-lock";
@@ -33,6 +36,13 @@ public final class LaterLockout {
   private static final byte[] PERMANENT_MARK_BYTES = PERMANENT_MARK.getBytes(UTF_8);
 
   private LaterLockout() {}
+
+  /** Whether a lock is no lockout: it has the special time, in any spelling, or is no time. */
+  public static boolean isPermanent(byte[] lock) {
+    return text(lock).startsWith(PERMANENT)
+        || !(Times.parse(lock) instanceof Instant time)
+        || time.equals(PERMANENT_TIME);
+  }
 
   /** Whether a row has to be looked at though it has no value that this {@link #involves}. */
   public static boolean mayBeMarkedIn(Row row) {
@@ -52,7 +62,7 @@ public final class LaterLockout {
   public static @Nullable AttributeState start(EntryState state) {
     if (!(state.attribute(LOCKOUT) instanceof AttributeState.Whole lockout)
         || !(state.attribute(LOCK) instanceof AttributeState.Whole lock)
-        || lock.values().stream().anyMatch(value -> text(value).startsWith(PERMANENT))) {
+        || lock.values().stream().anyMatch(LaterLockout::isPermanent)) {
       return null;
     }
     if (state.attribute(PERMANENT_MARK) != null

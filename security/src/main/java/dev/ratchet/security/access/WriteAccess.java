@@ -154,7 +154,7 @@ public final class WriteAccess implements WriteGuard {
       ConfigurationCheck.checkNewName(edits);
       MemberEndEdits.checkNewName(edits);
       if (!copies) {
-        EffectCheck.checkName(edits);
+        checkName(edits);
       }
       if (directory.get(rename.newDn().parent()) instanceof Entry parent) {
         new MoveCheck(target, parent, rename.newDn(), callers.rights(caller), directory).check();
@@ -188,6 +188,17 @@ public final class WriteAccess implements WriteGuard {
       }
     }
     return edits;
+  }
+
+  /** Anyone who sees an entry sees its name. */
+  private static void checkName(List<Mod> values) throws Refusal {
+    EffectCheck.checkName(values);
+    for (Mod mod : values) {
+      if (mod.kind() == Mod.Kind.ADD && ReadAccess.declaredSecret(mod.attr().type())) {
+        throw Refusal.of(
+            ResultCode.NAMING_VIOLATION, mod.attr() + " is a secret, so it cannot name an entry");
+      }
+    }
   }
 
   private void requireDelegated(Entry target, List<Mod> edits) throws Refusal {
@@ -341,7 +352,7 @@ public final class WriteAccess implements WriteGuard {
             null, RdnRules.values(Mod.Kind.ADD, add.dn().rdn(), directory.schema()));
       }
       if (!add.dn().isRoot()) {
-        EffectCheck.checkName(RdnRules.values(Mod.Kind.ADD, add.dn().rdn(), directory.schema()));
+        checkName(RdnRules.values(Mod.Kind.ADD, add.dn().rdn(), directory.schema()));
       }
       for (Mod mod : add.mods()) {
         if (reading.hidesNamesIn(mod.attr())) {

@@ -96,19 +96,21 @@ public final class PasswordPool implements AutoCloseable {
   }
 
   public CompletableFuture<byte[]> hash(HashTurn turn, byte[] password) {
-    return hash(threads.ordinary(), turn, password);
+    return hash(threads.ordinary(), turn, password, () -> Passwords.hash(password));
   }
 
   /** For one hash at a time, which takes no thread from a client. */
-  public CompletableFuture<byte[]> hashInSpareTime(HashTurn turn, byte[] password) {
-    return hash(threads.spare(), turn, password);
+  public CompletableFuture<byte[]> upgradeInSpareTime(
+      HashTurn turn, byte[] password, byte[] origin) {
+    return hash(threads.spare(), turn, password, () -> Passwords.upgrade(password, origin));
   }
 
-  private CompletableFuture<byte[]> hash(HashQueue queue, HashTurn turn, byte[] password) {
+  private CompletableFuture<byte[]> hash(
+      HashQueue queue, HashTurn turn, byte[] password, Supplier<byte[]> hashing) {
     return queue.submit(
         turn,
         () -> {
-          byte[] stored = Passwords.hash(password);
+          byte[] stored = hashing.get();
           fingerprints.remember(fingerprint(turn, stored, password), true);
           return stored;
         });

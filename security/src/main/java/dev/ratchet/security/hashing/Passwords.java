@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.ratchet.security.password.Argon2;
 import dev.ratchet.security.password.Digest;
 import dev.ratchet.security.password.StoredPassword;
+import dev.ratchet.security.password.UpgradeSalt;
 import java.util.List;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 
@@ -20,7 +21,16 @@ public final class Passwords {
 
   /** A userPassword value: Argon2id with a new salt, in the form that OpenLDAP also reads. */
   public static byte[] hash(byte[] password) {
-    return ("{ARGON2}" + Argon2.hash(password, Entropy.bytes(SALT_BYTES))).getBytes(ISO_8859_1);
+    return hash(password, Entropy.bytes(SALT_BYTES));
+  }
+
+  private static byte[] hash(byte[] password, byte[] salt) {
+    return ("{ARGON2}" + Argon2.hash(password, salt)).getBytes(ISO_8859_1);
+  }
+
+  /** The same, with an {@link UpgradeSalt}. */
+  static byte[] upgrade(byte[] password, byte[] origin) {
+    return hash(password, UpgradeSalt.of(Entropy.bytes(UpgradeSalt.RANDOM_BYTES), origin));
   }
 
   /** A salted SHA-512 value, for clear text in an import, where Argon2id would take hours. */

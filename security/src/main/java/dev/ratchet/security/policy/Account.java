@@ -7,6 +7,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.LockoutEnd;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.BinaryIds;
 import dev.ratchet.schema.Category;
@@ -14,6 +15,7 @@ import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.password.UpgradeSalt;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -106,6 +108,26 @@ public final class Account {
         && whole.version() == passwordVersion
         && passwordVersion < whole.stamp().timeMillis()
         && whole.count() == 1;
+  }
+
+  /** Names the only password of an account, for the {@link UpgradeSalt} of its stronger hash. */
+  public static byte[] origin(Entry entry) {
+    return new ByteWriter()
+        .raw(BinaryIds.guid(entry.uuid()))
+        .signedVarLong(passwordVersion(entry))
+        .toArray();
+  }
+
+  /** What a sign-in knows that has matched this stored value. */
+  public static List<byte[]> proved(Entry entry, byte[] matched) {
+    return passwords(entry).size() == 1 ? List.of(matched, origin(entry)) : List.of(matched);
+  }
+
+  /** The stored values that are upgrades of any of these origins. */
+  static List<byte[]> upgradesOf(Entry entry, List<byte[]> origins) {
+    return passwords(entry).stream()
+        .filter(stored -> origins.stream().anyMatch(origin -> UpgradeSalt.isIn(stored, origin)))
+        .toList();
   }
 
   public static boolean holdsAny(Entry entry, List<byte[]> passwords) {

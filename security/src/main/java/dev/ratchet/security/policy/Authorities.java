@@ -23,7 +23,7 @@ import org.bouncycastle.asn1.x509.Extension;
  * The authorities of one certificate rule. Of a trust anchor the JDK uses only the name and the
  * key. So its own limits are checked here (RFC 5937), and those of the listed ones above it.
  */
-record Authorities(List<X509Certificate> all) {
+record Authorities(List<X509Certificate> all, CertificateField field) {
   /** Whether the chain leads to one of them, and is good for a TLS client at that time. */
   boolean vouchFor(List<X509Certificate> chain, long now, Predicate<X509Certificate> revoked) {
     if (chain.stream().anyMatch(revoked)) {
@@ -98,7 +98,7 @@ record Authorities(List<X509Certificate> all) {
       X509Certificate authority, List<X509Certificate> path, Predicate<X509Certificate> inForce) {
     if (!inForce.test(authority)
         || !(path.isEmpty() || allowsLength(authority, path))
-        || !path.stream().allMatch(each -> NameLimits.allow(authority, each))) {
+        || !path.stream().allMatch(each -> allowsNames(authority, each, path.getFirst()))) {
       return false;
     }
     List<X509Certificate> longer = Stream.concat(path.stream(), Stream.of(authority)).toList();
@@ -111,6 +111,12 @@ record Authorities(List<X509Certificate> all) {
             .toList();
     return issuers.isEmpty()
         || issuers.stream().anyMatch(issuer -> allows(issuer, longer, inForce));
+  }
+
+  private boolean allowsNames(
+      X509Certificate authority, X509Certificate issued, X509Certificate client) {
+    return NameLimits.allow(
+        authority, issued, issued.equals(client) ? field.hostsIn(client) : List.of());
   }
 
   private static boolean isValid(X509Certificate certificate, long now) {

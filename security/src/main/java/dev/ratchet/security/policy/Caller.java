@@ -33,7 +33,10 @@ public final class Caller {
   private final boolean root;
   private final BarMark mark;
   private final long passwordVersion;
+
+  /** The stored values that it has proved or set, and perhaps an {@link Account#origin}. */
   private volatile List<byte[]> passwords;
+
   private volatile Judgement judgement;
   private volatile boolean ended;
   private volatile @Nullable Proof proof;
@@ -176,6 +179,11 @@ public final class Caller {
       return true;
     } else if (Account.holdsUpgradeOf(account, passwordVersion)) {
       learn(Account.passwords(account));
+      return true;
+    }
+    List<byte[]> upgrades = Account.upgradesOf(account, passwords);
+    if (!upgrades.isEmpty()) {
+      learn(upgrades);
       return true;
     }
     return Account.passwordVersion(account) == passwordVersion

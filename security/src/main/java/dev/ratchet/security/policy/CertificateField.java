@@ -3,11 +3,15 @@ package dev.ratchet.security.policy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.MatchingRule;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,7 @@ public enum CertificateField {
   private static final int MAIL_NAME = 1;
   private static final int DNS_NAME = 2;
   static final String UPN_OID = "1.3.6.1.4.1.311.20.2.3";
+  private static final Pattern HOST = Pattern.compile("([\\w*-]++(?:\\.[\\w-]++)++)\\.?");
   private static final Map<String, String> KEYWORDS = Map.of("1.2.840.113549.1.9.1", "mail");
 
   /** In which the account has that name. */
@@ -52,6 +57,25 @@ public enum CertificateField {
       case UPN -> alternatives(certificate, OTHER_NAME);
       case DNS -> alternatives(certificate, DNS_NAME);
     };
+  }
+
+  /**
+   * The host names by which this field finds an account's cn, in the form that the search compares.
+   * A cn counts as one if it has the dotted form.
+   */
+  List<String> hostsIn(X509Certificate certificate) {
+    Stream<String> names =
+        switch (this) {
+          case SUBJECT, CN -> CN.namesIn(certificate);
+          case DNS -> namesIn(certificate);
+          case UID, MAIL, UPN -> Stream.empty();
+        };
+    return names
+        .flatMap(name -> Stream.ofNullable(MatchingRule.CASE_IGNORE.prepare(name.getBytes(UTF_8))))
+        .map(name -> HOST.matcher(new String(name, UTF_8).strip()))
+        .filter(Matcher::matches)
+        .map(host -> host.group(1))
+        .toList();
   }
 
   /** A later one names a container, as in CN=Ann,CN=Users. */

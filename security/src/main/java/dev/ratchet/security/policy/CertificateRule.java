@@ -28,7 +28,8 @@ public final class CertificateRule {
         new Authorities(
             entry.values(entry.schema().attr("ratchetAuthority")).stream()
                 .flatMap(value -> certificatesIn(value).stream())
-                .toList());
+                .toList(),
+            field);
     scopes = Scopes.read(entry);
   }
 

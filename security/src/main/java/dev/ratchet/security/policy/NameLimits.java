@@ -29,13 +29,16 @@ import org.jspecify.annotations.Nullable;
 final class NameLimits {
   private NameLimits() {}
 
-  static boolean allow(X509Certificate authority, X509Certificate issued) {
+  /** {@code hosts} count as DNS names of the issued certificate, beside its own. */
+  static boolean allow(X509Certificate authority, X509Certificate issued, List<String> hosts) {
     if (!(extension(authority, Extension.nameConstraints) instanceof byte[] encoded)) {
       return true;
     }
     try {
       NameConstraints limits = NameConstraints.getInstance(encoded);
-      for (GeneralName name : namesIn(issued)) {
+      List<GeneralName> names = namesIn(issued);
+      hosts.forEach(host -> names.add(new GeneralName(GeneralName.dNSName, host)));
+      for (GeneralName name : names) {
         List<GeneralName> permitted = ofSameForm(name, limits.getPermittedSubtrees());
         if ((!permitted.isEmpty() && !isWithinAny(name, permitted))
             || isWithinAny(name, ofSameForm(name, limits.getExcludedSubtrees()))) {

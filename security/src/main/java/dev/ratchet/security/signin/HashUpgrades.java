@@ -65,7 +65,8 @@ public final class HashUpgrades {
         && busy.compareAndSet(false, true)) {
       pace.count(System.nanoTime());
       var _ =
-          pool.hashInSpareTime(HashTurn.local("upgrade", turn.name()), password)
+          pool.upgradeInSpareTime(
+                  HashTurn.local("upgrade", turn.name()), password, Account.origin(account))
               .thenCompose(hash ->
                   new Upgrade(account, stored)
                       .submit(writer, mods(account, stored, hash), asOldAsPassword(account)))

@@ -100,6 +100,28 @@ class CertificateTrustTest {
   }
 
   @Test
+  void aHostNameInTheCnIsHeldToDnsLimitsIfItFindsTheAccount() throws Exception {
+    GeneralSubtree[] own = {new GeneralSubtree(host("a.example"))};
+    GeneralSubtree[] barred = {new GeneralSubtree(host("dc.a.example"))};
+    Card root =
+        issue(
+            null,
+            LATER,
+            authority(9),
+            Extension.create(Extension.nameConstraints, true, new NameConstraints(own, barred)));
+    Card agency = issue("ca.b.example", root, LATER, authority(0));
+    for (String cn : List.of("PC.a.example", "Ann J. Lee")) {
+      assertThat(trusts(issue(cn, agency, LATER), agency, root)).as(cn).isTrue();
+    }
+    for (String cn : List.of("b.example", "b.example.", "\uff42.example", "\\ dc.a.example")) {
+      Card card = issue(cn, agency, LATER, named(host("pc.a.example")));
+      assertThat(trusts(CertificateField.CN, card, agency, root)).as(cn).isFalse();
+      assertThat(trusts(CertificateField.SUBJECT, card, agency, root)).as(cn).isFalse();
+      assertThat(trusts(CertificateField.DNS, card, agency, root)).as(cn).isTrue();
+    }
+  }
+
+  @Test
   void authoritiesThatCertifiedEachOtherVouch() throws Exception {
     Card a = issue(null, LATER, authority(9));
     Card b = issue(null, LATER, authority(9));
@@ -212,7 +234,11 @@ class CertificateTrustTest {
   }
 
   private static boolean trusts(Card card, Card... authorities) {
-    return new Authorities(Stream.of(authorities).map(Card::certificate).toList())
+    return trusts(CertificateField.CN, card, authorities);
+  }
+
+  private static boolean trusts(CertificateField field, Card card, Card... authorities) {
+    return new Authorities(Stream.of(authorities).map(Card::certificate).toList(), field)
         .vouchFor(List.of(card.certificate), NOW, _ -> false);
   }
 
@@ -278,10 +304,15 @@ class CertificateTrustTest {
 
   /** Without an issuer it signs itself. */
   private Card issue(Card issuer, long until, Extension... extensions) throws Exception {
+    return issue("c" + (serials + 1), issuer, until, extensions);
+  }
+
+  private Card issue(String cn, Card issuer, long until, Extension... extensions) throws Exception {
+    serials++;
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(256);
     KeyPair keys = generator.generateKeyPair();
-    X500Principal name = new X500Principal("cn=c" + ++serials);
+    X500Principal name = new X500Principal("cn=" + cn);
     var builder =
         new JcaX509v3CertificateBuilder(
             issuer == null ? name : issuer.certificate.getSubjectX500Principal(),
