@@ -24,6 +24,19 @@ It holds for each member alone.
 
 `EndEditor` lies below the access checks, so `undo` and `recover` write by the same rule as clients. They mark no break, since they put back the membership that was.
 
+## A repeated add
+
+It gets a new stamp, so that it beats a removal which it had not seen. So the stamp cannot also say when the membership began, which rule 3 needs. From format 5 on, the link of a repeat carries the time of the add that it repeats (`MemberLink.began`). That wins and loses with the stamp, so links merge as before. By its encoding it costs under 20 bytes in the member's record, and 6 in the change.
+
+| Option | Verdict |
+|---|---|
+| Void ends only by breaks | A first add marks none, so it would lose to another site's end that had passed before it. |
+| Mark a break with every add | That doubles the edits and links of every group. |
+| Take the beginning from the break's own stamp | The break with the highest version need not be that of the latest add. |
+| Let a repeat mark a break where its membership began | That voids an end which another site has set in the future. |
+
+Only the last add is kept. Take three sites that are all cut off: one has set an end, the second makes a first add after that time, and the third later repeats the old add. The end then counts, and the member has to be added again.
+
 ## Options
 
 None but the last was built.

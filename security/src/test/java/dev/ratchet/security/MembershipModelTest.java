@@ -30,8 +30,11 @@ class MembershipModelTest extends TimedGroupServers {
 
   private sealed interface Fact {}
 
-  /** {@code after} is when the membership before it was over, or 0 if it only repeats an add. */
-  private record Add(long time, long after) implements Fact {}
+  /**
+   * {@code after} is when the membership before it was over, or 0 if it only repeats an add. Then
+   * {@code began} is that one's.
+   */
+  private record Add(long time, long after, long began) implements Fact {}
 
   private record Removal(long time) implements Fact {}
 
@@ -46,7 +49,7 @@ class MembershipModelTest extends TimedGroupServers {
     }
 
     Add lastAdd() {
-      return all(Add.class).max(Comparator.comparingLong(Add::time)).orElse(new Add(0, 0));
+      return all(Add.class).max(Comparator.comparingLong(Add::time)).orElse(new Add(0, 0, 0));
     }
 
     long lastRemoval() {
@@ -55,7 +58,7 @@ class MembershipModelTest extends TimedGroupServers {
 
     long end() {
       return all(End.class)
-          .filter(end -> !facts.contains(new Lift(end)) && end.at > lastAdd().time)
+          .filter(end -> !facts.contains(new Lift(end)) && end.at > lastAdd().began)
           .filter(end -> all(Add.class).noneMatch(add -> add.after > end.of.time))
           .mapToLong(End::at)
           .min()
@@ -108,7 +111,8 @@ class MembershipModelTest extends TimedGroupServers {
     long time = at.core.timeMillis() + 1000;
     boolean isMember = heard.overAt() > time;
     if (choice < 3) {
-      Add add = new Add(time, isMember ? 0 : heard.overAt());
+      Add add =
+          isMember ? new Add(time, 0, heard.lastAdd().began) : new Add(time, heard.overAt(), time);
       if (!isMember || choice == 0) {
         heard.liftEnds();
       }

@@ -74,6 +74,27 @@ class MergedEndsTest extends TimedGroupServers {
     assertAfterHeal(ANN, false);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {ANN, BOB})
+  void anEndOutlivesAddsThatAreRepeatedAfterItsTime(String member) {
+    edit(other, endAt(other.core.timeMillis() + HOUR / 4, member));
+    pass(HOUR / 2);
+    edit(server, add(member));
+    edit(server, add(member));
+    assertAfterHeal(member, false);
+  }
+
+  @Test
+  void aFirstAddAfterAnotherSitesEndLastsThoughItIsRepeated() {
+    edit(other, add(CAT), end(1, CAT));
+    pass(2 * HOUR);
+    edit(server, add(CAT));
+    edit(server, add(CAT));
+    assertAfterHeal(CAT, true);
+    edit(other, add(CAT));
+    assertAfterHeal(CAT, true);
+  }
+
   @Test
   void theEarlierOfTwoEndsCountsAfterItHasCome() throws Exception {
     edit(server, end(1, ANN));
@@ -115,7 +136,8 @@ class MergedEndsTest extends TimedGroupServers {
     edit(server, add(CAT));
     edit(server, remove(CAT));
     edit(server, add(CAT), end(1, CAT));
-    assertThat(server.entry(CAT).state().links()).hasSize(1);
+    edit(server, add(CAT));
+    assertThat(server.entry(CAT).state().links()).hasSize(1).noneMatch(MemberLink::isRepeat);
     assertThat(server.entry(NURSES).state().attribute(ENDS).values())
         .contains(endsOf(server, CAT).getFirst().getBytes(UTF_8));
     pass(2 * HOUR);

@@ -136,9 +136,7 @@ final class EncodedChanges {
     List<Edit> edits = ChangeSize.editsOf(op);
     for (int i = 0; i < edits.size(); i++) {
       if (edits.get(i) instanceof Edit.Member member) {
-        links.add(
-            member.target(),
-            new MemberLink(op.id(), member.kind(), member.present(), member.stampIn(stamp)));
+        links.add(member.target(), MemberLink.of(op.id(), member, member.stampIn(stamp)));
       }
     }
   }

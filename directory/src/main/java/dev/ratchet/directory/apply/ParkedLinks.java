@@ -25,6 +25,9 @@ public final class ParkedLinks {
   public static void park(long member, MemberLink link, KeyValueBatch batch) {
     ByteWriter key = new ByteWriter().raw(prefix(link.group()));
     link.stamp().write(key.unsignedByte(link.kind().code()).flag(link.present()));
+    if (link.isRepeat()) {
+      key.varLong(link.began());
+    }
     batch.put(Family.INDEX, key.fixed64(member).toArray(), Database.NONE);
   }
 
@@ -36,12 +39,16 @@ public final class ParkedLinks {
         prefix,
         Keys.after(prefix),
         at -> {
-          ByteReader in = new ByteReader(at.key());
+          byte[] key = at.key();
+          ByteReader in = new ByteReader(key);
           in.skip(prefix.length);
 
           MemberLink link =
               new MemberLink(
                   group, MemberKind.ofCode(in.unsignedByte()), in.flag(), Stamp.read(in));
+          if (key.length - in.position() > Long.BYTES) {
+            link = new MemberLink(group, link.kind(), true, link.stamp(), in.varLong());
+          }
           visitor.accept(in.fixed64(), link);
           return true;
         });

@@ -55,9 +55,15 @@ public sealed interface Edit {
    *
    * @param version set where it takes over from a {@link MemberName}, whose version it keeps, and
    *     in a conditional write
+   * @param began set if it only repeats an add, which needs format 5: when that one was made
    */
-  record Member(MemberKind kind, long target, boolean present, @Nullable Long version)
+  record Member(
+      MemberKind kind, long target, boolean present, @Nullable Long version, @Nullable Long began)
       implements Edit {
+    public Member(MemberKind kind, long target, boolean present, @Nullable Long version) {
+      this(kind, target, present, version, null);
+    }
+
     public Member(MemberKind kind, long target, boolean present) {
       this(kind, target, present, null);
     }

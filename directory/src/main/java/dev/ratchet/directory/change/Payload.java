@@ -44,6 +44,7 @@ public final class Payload {
   private static final int SEEN_MOVES = 221;
   private static final int EARLIER_VALUE = 222;
   private static final int EARLIER_MEMBER_NAME = 223;
+  private static final int REPEATED_MEMBER = 224;
 
   private static final List<Op.HeldName.Event> EVENTS = List.of(Op.HeldName.Event.values());
 
@@ -99,13 +100,14 @@ public final class Payload {
       case Op.HideTree hide -> hide.isListed();
       case Op.HeldName held -> held.event() == Op.HeldName.Event.FIRST_RENAME;
       case Op.Rename rename -> rename.given() != null;
-      case Op.Modify modify -> modify.edits().stream().anyMatch(Payload::isEarlierValue);
+      case Op.Modify modify -> modify.edits().stream().anyMatch(Payload::needsFifthFormat);
       default -> false;
     };
   }
 
-  private static boolean isEarlierValue(Edit edit) {
+  private static boolean needsFifthFormat(Edit edit) {
     return (edit instanceof Edit.Value value && value.version() != null)
+        || (edit instanceof Edit.Member link && link.began() != null)
         || (edit instanceof Edit.MemberName name && name.version() != null);
   }
 
@@ -292,6 +294,11 @@ public final class Payload {
               .text(e.attribute())
               .varLong(e.version())
               .list(e.values(), (v, to) -> to.bytes(v));
+      case Edit.Member e when e.began() != null -> {
+        out.unsignedByte(REPEATED_MEMBER).unsignedByte(e.kind().code()).varLong(e.target());
+        writeVersion(e.version(), out.flag(e.version() != null));
+        writeVersion(e.began(), out);
+      }
       case Edit.Member e -> {
         out.unsignedByte(e.version() == null ? MEMBER : EARLIER_MEMBER);
         out.unsignedByte(e.kind().code()).varLong(e.target()).flag(e.present());
@@ -332,6 +339,13 @@ public final class Payload {
               in.varLong(),
               in.flag(),
               kind == MEMBER ? null : in.varLong());
+      case REPEATED_MEMBER ->
+          new Edit.Member(
+              MemberKind.ofCode(in.unsignedByte()),
+              in.varLong(),
+              true,
+              in.flag() ? in.varLong() : null,
+              in.varLong());
       case MEMBER_NAME, EARLIER_MEMBER_NAME ->
           new Edit.MemberName(
               MemberKind.ofCode(in.unsignedByte()),

@@ -46,6 +46,9 @@ public final class StateCodec {
   /** The stamp that gave the name, if an undelete has claimed that again. */
   static final int NAME_GIVEN = 7;
 
+  /** A live link once more, with the time of the add that it repeats. From format 5 on. */
+  static final int REPEATED_LINK = 8;
+
   private StateCodec() {}
 
   /** Merges the record's states. */
@@ -212,6 +215,11 @@ public final class StateCodec {
             .varLong(link.group())
             .unsignedByte(link.kind().code());
         stamps.write(link.stamp());
+      } else if (link.isRepeat()) {
+        stamps.out.unsignedByte(REPEATED_LINK).varLong(link.group());
+        stamps.out.unsignedByte(link.kind().code());
+        stamps.write(link.stamp());
+        stamps.out.varLong(link.began());
       }
     }
     for (Deletion deletion : state.deletions) {
@@ -300,6 +308,14 @@ public final class StateCodec {
             state.put(
                 new MemberLink(
                     in.varLong(), MemberKind.ofCode(in.unsignedByte()), false, stamps.read()));
+        case REPEATED_LINK ->
+            state.put(
+                new MemberLink(
+                    in.varLong(),
+                    MemberKind.ofCode(in.unsignedByte()),
+                    true,
+                    stamps.read(),
+                    in.varLong()));
         default -> throw new MalformedException("unknown part of a stored entry");
       }
     }

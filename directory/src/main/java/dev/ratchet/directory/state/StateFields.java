@@ -186,6 +186,11 @@ public final class StateFields {
           link();
           stamps(1);
         }
+        case StateCodec.REPEATED_LINK -> {
+          link();
+          stamps(1);
+          number(Kind.NUMBER);
+        }
         case StateCodec.NAME_GIVEN -> stamps(1);
         case StateCodec.DELETION -> {
           stamps(1);

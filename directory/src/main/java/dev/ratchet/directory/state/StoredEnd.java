@@ -100,7 +100,7 @@ public record StoredEnd(byte[] value, MemberEnd end, long memberId, long basis, 
     for (MemberKind kind : MemberKind.OF_ENTRIES) {
       if (member.link(group, kind) instanceof MemberLink add
           && add.present()
-          && Math.min(add.stamp().version(), add.stamp().timeMillis()) > moment()) {
+          && add.began() > moment()) {
         return false;
       }
     }

@@ -133,7 +133,8 @@ final class LeastVersions {
   private static Edit at(long version, Edit edit) {
     return switch (edit) {
       case Edit.Value it -> new Edit.Value(it.attribute(), it.value(), it.present(), version);
-      case Edit.Member it -> new Edit.Member(it.kind(), it.target(), it.present(), version);
+      case Edit.Member it ->
+          new Edit.Member(it.kind(), it.target(), it.present(), version, it.began());
       case Edit.MemberName it ->
           new Edit.MemberName(it.kind(), it.key(), it.value(), it.present(), version);
       default -> edit;

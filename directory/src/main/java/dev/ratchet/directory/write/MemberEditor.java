@@ -1,11 +1,13 @@
 package dev.ratchet.directory.write;
 
 import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.ValueList;
+import dev.ratchet.directory.state.MemberLink;
 import dev.ratchet.schema.Attr;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -76,9 +78,11 @@ final class MemberEditor {
       if (value.edit() instanceof Edit.MemberName text && text.present()) {
         EntrySize.checkMemberText(attr(), text.value());
       }
-      edits.add(value.edit());
-      if (!showsChange(value)) {
-        idle.add(value.edit());
+      if (showsChange(value)) {
+        edits.add(value.edit());
+      } else {
+        edits.add(repeated(value));
+        idle.add(edits.getLast());
       }
       versions.add(version(value));
     }
@@ -86,6 +90,20 @@ final class MemberEditor {
       stored.noteKept(
           replacement.isEmpty() ? List.of() : replacement.size() > MOST_KEPT ? null : kept());
     }
+  }
+
+  /** The add of a present member begins nothing, so it keeps the time of the one that did. */
+  private Edit repeated(MemberValue value) {
+    if (!(value.edit() instanceof Edit.Member link && link.present() && stored.marksRepeats())) {
+      return value.edit();
+    }
+    long began =
+        pending.get(value.key()) instanceof PendingEntry.Member recent
+                && recent.stamp().version() > stored.version(value)
+                && recent.value().edit() instanceof Edit.Member add
+            ? MemberLink.of(EntryId.NONE, add, recent.stamp()).began()
+            : stored.began(value);
+    return new Edit.Member(link.kind(), link.target(), true, null, began);
   }
 
   /** A replace edits only the members that differ, but has had its say on these too. */

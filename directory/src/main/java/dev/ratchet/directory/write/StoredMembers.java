@@ -20,7 +20,9 @@ import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.published.MemberList;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.state.EntryState;
+import dev.ratchet.directory.state.MemberLink;
 import dev.ratchet.directory.state.Spellings;
+import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import java.nio.ByteBuffer;
@@ -85,6 +87,7 @@ final class StoredMembers {
   private final Map<Long, MemberValue> unbound = new HashMap<>(0);
   private final Map<ReadKey, Boolean> present = new HashMap<>();
   private final Map<ReadKey, Long> versions = new HashMap<>();
+  private final Map<ReadKey, Long> beginnings = new HashMap<>(0);
   private final IdentityHashMap<List<byte[]>, Difference> differences = new IdentityHashMap<>(2);
   private List<MemberValue> listed = List.of();
   private boolean listedAll;
@@ -260,6 +263,15 @@ final class StoredMembers {
         : own;
   }
 
+  boolean marksRepeats() {
+    return reads.stamping().format() >= Format.FIFTH;
+  }
+
+  /** {@link MemberLink#began} of a present reference, whose {@link #version} has been read. */
+  long began(MemberValue reference) {
+    return beginnings.getOrDefault(reference.key(), 0L);
+  }
+
   /** Takes all that is needed of a member's entry, which may be too large to keep. */
   private void note(MemberValue reference, @Nullable Entry target) {
     if (target != null) {
@@ -270,6 +282,11 @@ final class StoredMembers {
         present.putIfAbsent(reference.key(), target != null && group.hasMember(kind, target));
       }
       versions.putIfAbsent(reference.key(), target == null ? 0 : group.version(kind, target));
+      if (target != null
+          && target.state().link(group.id(), kind) instanceof MemberLink link
+          && link.present()) {
+        beginnings.putIfAbsent(reference.key(), link.began());
+      }
     }
   }
 

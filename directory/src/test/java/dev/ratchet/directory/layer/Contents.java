@@ -99,6 +99,7 @@ final class Contents {
         case 2 -> state.apply(new Op.Delete(1, random.nextInt(9) == 0 ? null : id()), stamp);
         case 3 -> state.apply(new Op.Mark(1, stamp), stamp);
         case 4 -> state.put(new MemberLink(id(), MemberKind.MEMBER, random.nextBoolean(), stamp));
+        case 5 -> state.put(new MemberLink(id(), MemberKind.MEMBER, true, stamp, time / 2));
         default -> state.apply(new Op.Modify(1, List.of(edit(time), edit(time))), stamp);
       }
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Fixture;
 import dev.ratchet.directory.apply.PurgedEntries;
+import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.state.Deletion;
@@ -88,6 +89,17 @@ class TombstoneTest {
     undelete(group);
     assertThat(store.values(GROUP, "member")).containsExactly(ANN);
     assertThat(store.search("(memberUid=ann)")).containsExactly(GROUP);
+  }
+
+  @Test
+  void aRepeatedAddComesBackWithTheTimeOfTheFirst() {
+    store.write(modify(group, new Edit.Member(MemberKind.MEMBER, ann, true, null, 7L)));
+    store.write(new Op.Delete(group, AUTHOR), modify(ann, set("sn", "Tidied")));
+    store.directory.tidy();
+    assertThat(store.get(ANN).state().links()).isEmpty();
+
+    undelete(group);
+    assertThat(store.get(ANN).state().link(group, MemberKind.MEMBER).began()).isEqualTo(7);
   }
 
   @ParameterizedTest
