@@ -4,6 +4,6 @@
 
 **Cause.** Ends are found by the class `ratchetTimedGroup`, which only a client's write added.
 
-**Fix.** An import adds the class, as does every write of the group's members or ends. An imported end that has a DN follows that entry's renames. A server that starts on an earlier format reads all groups once, and adds the class where an import had left it out.
+**Fix.** An import adds the class, as does every write of the group's members or ends. An imported end that has a DN follows that entry's renames. After each start a server reads all groups once, and adds the class where an import had left it out.
 
 **Test.** `ImportedEndsTest`.

@@ -19,9 +19,9 @@ final class Chores {
   final TreeDeletes treeDeletes;
   final ReturningMembers returningMembers;
   final LookAlikeConflicts lookAlikes;
+  final UnmarkedGroups unmarkedGroups;
   private final MembersWithOptions membersWithOptions;
   private final FrozenMembers frozenMembers;
-  private final UnmarkedGroups unmarkedGroups;
   private final List<Thread> threads;
   private boolean rewritten;
   private boolean thawed;
@@ -50,7 +50,6 @@ final class Chores {
   }
 
   void start() {
-    unmarkedGroups.noteFormat();
     threads.forEach(Thread::start);
   }
 

@@ -12,7 +12,6 @@ import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.state.MemberEnd;
-import dev.ratchet.model.Format;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
@@ -25,7 +24,7 @@ import java.util.concurrent.ExecutionException;
 
 /**
  * Gives the class by which ends are found to the groups that an earlier release imported without
- * it. That reads every group, so only a server that starts on an earlier format does it.
+ * it. Nothing stores whether that is done, so each run of a server reads every group once.
  */
 final class UnmarkedGroups {
   private static final WriteOptions PERMISSIVE = new WriteOptions(null, false, false, true, false);
@@ -40,10 +39,6 @@ final class UnmarkedGroups {
   UnmarkedGroups(Writer writer, Directory directory) {
     this.directory = directory;
     this.writer = writer;
-  }
-
-  void noteFormat() {
-    listed = writer.newReads().stamping().format() >= Format.FIFTH;
   }
 
   void markAll() throws InterruptedException, ExecutionException {

@@ -57,7 +57,11 @@ class ImportedEndsTest {
       Edit end = new Edit.Replace("ratchetMemberEnd", List.of(END.getBytes(UTF_8)));
       store.core.originate(new Op.Modify(store.entry(WritableStore.NURSES).id(), List.of(end)));
       store.save(WritableStore.rename(ANN, "uid=anna", null));
-      new UnmarkedGroups(store.writer, store.directory).markAll();
+      // As on a server that first gets to it in a run which begins on the newest format.
+      Chores chores = new Chores(store.writer, store.directory);
+      chores.stop();
+      chores.start();
+      chores.unmarkedGroups.markAll();
       assertThat(store.values(WritableStore.NURSES, "member")).isEmpty();
     }
   }
