@@ -11,6 +11,7 @@ An import keeps `{SSHA}`, and gives clear text `{SSHA512}` since Argon2id would 
 | `ldappasswd` binds and then gives the old password, which is checked against the hash that is just being replaced. | The write follows the upgrade. |
 | The first morning would be a storm of hashes and writes. | One at a time on each server, and only on an idle thread. Others wait for a later sign-in. |
 
+The salt also [says which password it is of](recognising-an-upgraded-hash.md).
 Deriving the new salt from the old hash would have let connections and `follow` recognise an upgrade without versions. It was dropped: for an unsalted hash, that salt is a fast check of the password.
 
 ## What it costs

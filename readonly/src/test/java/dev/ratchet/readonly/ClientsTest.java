@@ -28,6 +28,7 @@ import dev.ratchet.server.config.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -159,6 +160,43 @@ final class ClientsTest {
     hospital.hub().write("dn: " + dn(name), "changetype: modify", "delete: pwdAccountLockedTime");
     clinic.catchUp();
     assertThat(clinic.read(name, name)).isNotNull();
+  }
+
+  @Test
+  void wrongPasswordsThatWereNotInARowEndNoConnection() throws Exception {
+    String name = person("clumsy", true);
+    try (LDAPConnection client = clinic.connectAs(name)) {
+      for (int i = 0; i < 3; i++) {
+        assertThat(clinic.bind(name, "typo " + i)).isEqualTo(INVALID_CREDENTIALS);
+        assertThat(clinic.source().bind(name, password(name))).isEqualTo(SUCCESS);
+      }
+      assertThat(search(client)).isEqualTo(SUCCESS);
+    }
+  }
+
+  @Test
+  void aConnectionChangesAPasswordThatHasExpiredSinceItsSignIn() throws Exception {
+    String name = person("late", true);
+    try (LDAPConnection client = clinic.connectAs(name)) {
+      // An account's reports go one at a time, so the second shows that the first is answered.
+      Pattern reported = Pattern.compile("via clinic.*" + dn(name) + "\",\"result\":0");
+      eventually(() -> {
+        assertThat(clinic.bind(name, password(name))).isEqualTo(SUCCESS);
+        assertThat(reported.matcher(auditLogs()).results().count()).isGreaterThan(1);
+      });
+      hospital
+          .hub()
+          .write(
+              "dn: cn=expiring,cn=config",
+              "changetype: add",
+              "objectClass: ratchetPolicy",
+              "pwdMaxAge: 1",
+              "member: " + dn(name));
+      eventually(
+          () -> assertThat(clinic.bind(name, password(name))).isEqualTo(INVALID_CREDENTIALS));
+      var change = new Modification(REPLACE, "userPassword", "a new one");
+      assertThat(onceTaken(() -> client.modify(dn(name), change))).isEqualTo(SUCCESS);
+    }
   }
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import dev.ratchet.security.signin.Bar;
 import dev.ratchet.security.signin.Lockouts;
 import dev.ratchet.security.signin.Way;
 import java.time.InstantSource;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
 /** What a read-only server, which leaves most sign-ins to a full one, does with its accounts. */
@@ -31,6 +32,11 @@ public final class ReadOnlyAccounts {
   public void takePasswordsFrom(UnaryOperator<Entry> lender) {
     lockouts.withPasswords = lender;
     configuration.noteThatSecretsAreBlank();
+  }
+
+  /** While that is so, too many wrong passwords here only leave the sign-ins to that server. */
+  public void leaveLockoutsToSourceWhile(BooleanSupplier linked) {
+    lockouts.countedElsewhere = linked;
   }
 
   /** Whether a full server with this entry would refuse every password. */

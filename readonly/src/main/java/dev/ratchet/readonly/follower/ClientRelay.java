@@ -88,7 +88,9 @@ final class ClientRelay implements Relay {
         .exceptionally(_ -> LdapReply.unsure("this server is stopping"));
   }
 
+  /** More refuses a new sign-in than ends an open one, so signing in again is the last resort. */
   private byte[] ticketOf(Caller caller) throws IOException, LDAPException {
+    caller.takeExpectedTicket();
     Caller.Proof proof = Objects.requireNonNull(caller.proof());
     if (!proof.isTicket()) {
       String name = directory.get(caller.id()) instanceof Entry now ? now.toString() : caller.dn();

@@ -121,6 +121,7 @@ final class FollowerRun implements Following.Host {
             new Security(directory, writer, handle, SiteHelp.NONE, server.setup().auditLog())) {
       writer.refuseWrites();
       security.readOnlyAccounts().takePasswordsFrom(vault::lendTo);
+      security.readOnlyAccounts().leaveLockoutsToSourceWhile(() -> uplink.address().isPresent());
       SignIns signIns = new SignIns(directory, security, vault, uplink, puller.points);
       served =
           new Served(

@@ -21,7 +21,6 @@ import dev.ratchet.security.signin.BindResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,8 +54,7 @@ final class SignIns {
   /** When a full server last heard of each account's sign-in here by a certificate. */
   private final Map<Long, Long> reportedNanos = new ConcurrentHashMap<>();
 
-  /** Each account's last good password here, until a full server has heard of it. */
-  private final Map<Long, Messages.SignIn> unreported = new ConcurrentHashMap<>();
+  private final SignInReports reports = new SignInReports(this::verdictOn);
 
   SignIns(
       Directory directory, Security security, Vault vault, Uplink uplink, SessionPoints points) {
@@ -94,7 +92,9 @@ final class SignIns {
         .thenCompose(local -> {
           boolean good = !local.caller().isAnonymous();
           if (good && !usesGrace(local)) {
-            report(account.id(), asked);
+            if (uplink.address().isPresent()) {
+              local.caller().expectTicket(reports.send(account.id(), asked));
+            }
             return CompletableFuture.completedFuture(local);
           }
 
@@ -107,7 +107,7 @@ final class SignIns {
         && policy.graceSignIns() != PolicyState.ABSENT;
   }
 
-  /** The connection keeps the password, with which its first write gets a ticket. */
+  /** The connection keeps the password, with which a write can get a ticket. */
   private CompletableFuture<BindResult> here(Messages.SignIn asked) {
     return security
         .bind(asked.name(), asked.password(), asked.client())
@@ -135,26 +135,6 @@ final class SignIns {
           var _ = callUntilAnswered(Call.CERTIFICATE, out.toArray());
         } catch (IOException e) {
           reportedNanos.remove(account);
-        }
-      });
-    }
-  }
-
-  /**
-   * Repeats the sign-in on a full server, which also ends the count of wrong passwords. Nobody
-   * waits, and an account has one report under way at a time.
-   */
-  private void report(long account, Messages.SignIn good) {
-    if (uplink.address().isPresent() && unreported.put(account, good) == null) {
-      Thread.startVirtualThread(() -> {
-        try {
-          Messages.SignIn last;
-          do {
-            last = Objects.requireNonNull(unreported.get(account));
-            var _ = verdictOn(last);
-          } while (!unreported.remove(account, last));
-        } catch (IOException | RuntimeException e) {
-          unreported.remove(account);
         }
       });
     }

@@ -6,6 +6,7 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public final class Caller {
   private volatile Judgement judgement;
   private volatile boolean ended;
   private volatile @Nullable Proof proof;
+  private volatile @Nullable CompletableFuture<Proof> expectedTicket;
   private volatile @Nullable ClientCertificate certificate;
   private volatile @Nullable Caller proxy;
 
@@ -112,6 +114,18 @@ public final class Caller {
   /** Null on a full server. */
   public @Nullable Proof proof() {
     return proof;
+  }
+
+  /** A full server is being told of this sign-in, and may answer with a ticket. */
+  public void expectTicket(CompletableFuture<Proof> ticket) {
+    expectedTicket = ticket;
+  }
+
+  /** Takes that ticket in place of the password, if it has come. */
+  public synchronized void takeExpectedTicket() {
+    if (proof != null && !proof.isTicket && expectedTicket != null && expectedTicket.isDone()) {
+      adopt(expectedTicket.join());
+    }
   }
 
   /** The answers to pipelined writes may come in any order. */

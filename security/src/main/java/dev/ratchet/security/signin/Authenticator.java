@@ -381,7 +381,7 @@ public final class Authenticator {
   }
 
   private boolean barred(Entry entry) {
-    return lockouts.isClosed(Way.ANY, entry, clock.millis());
+    return lockouts.refusesPasswords(entry, clock.millis());
   }
 
   /** Any guesser would see the policy control's reason, and so that the account exists. */

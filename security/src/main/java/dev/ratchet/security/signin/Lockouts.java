@@ -40,8 +40,15 @@ public final class Lockouts {
    * A lockout ends with the password that was guessed at, and with any write to the lock.
    *
    * @param saveFrom until then, saving it is left to the server that took the last guess
+   * @param onlyOfPasswords it stops only this server's checks of passwords
    */
-  private record Unsaved(long lockedAt, long end, long saveFrom, byte[] password, Stamp lockStamp) {
+  private record Unsaved(
+      long lockedAt,
+      long end,
+      long saveFrom,
+      byte[] password,
+      Stamp lockStamp,
+      boolean onlyOfPasswords) {
     boolean appliesTo(Entry entry) {
       return (Account.holdsAny(entry, List.of(password))
               || Arrays.equals(Account.guessedAt(entry), password))
@@ -88,6 +95,12 @@ public final class Lockouts {
   /** Gives an account with its passwords, where the store has none. */
   public volatile UnaryOperator<Entry> withPasswords = UnaryOperator.identity();
 
+  /**
+   * Whether a full server now counts this one's wrong passwords. Only that server hears of the
+   * sign-ins that end a count, so the lockout is its decision.
+   */
+  public volatile BooleanSupplier countedElsewhere = () -> false;
+
   public Lockouts(
       Directory directory,
       Configuration configuration,
@@ -113,7 +126,8 @@ public final class Lockouts {
             policy.lockoutEnd(lockedAt),
             saveFrom,
             Account.guessedAt(entry),
-            LockEdits.stamp(entry)));
+            LockEdits.stamp(entry),
+            countedElsewhere.getAsBoolean()));
   }
 
   /**
@@ -147,9 +161,15 @@ public final class Lockouts {
    * want of the time.
    */
   public boolean isClosed(Way way, Entry entry, long now) {
-    return (!unsaved.isEmpty() && holds(unsaved.get(entry.id()), entry, now))
+    Unsaved lockout = unsaved.get(entry.id());
+    return (lockout != null && !lockout.onlyOfPasswords && holds(lockout, entry, now))
         || way.isClosed(entry, configuration, now)
         || (!knowsTime.getAsBoolean() && way.dependsOnTime(entry, configuration));
+  }
+
+  /** Whether this server refuses the account every password without a check. */
+  boolean refusesPasswords(Entry entry, long now) {
+    return holds(unsaved.get(entry.id()), entry, now) || isClosed(Way.ANY, entry, now);
   }
 
   /** Tells the other servers of the account's lockout, if it has a new one. Nobody waits. */
