@@ -56,7 +56,9 @@ class HiddenChainTest extends OneClinic {
     assertThat(found(user, "member", user(1))).contains(INNER).doesNotContain(MIDDLE, OUTER);
 
     assertThat(found(user, "memberOf", OUTER)).isEmpty();
-    assertThat(found(user, "memberOf", MIDDLE)).containsExactlyInAnyOrder(INNER, user(1));
+    assertThat(found(admin, "memberOf", MIDDLE)).containsExactlyInAnyOrder(INNER, user(1));
+    assertThat(found(user, "memberOf", MIDDLE)).isEmpty();
+    assertThat(found(user, "memberOf", INNER)).containsExactly(user(1));
   }
 
   @Test

@@ -88,7 +88,8 @@ public sealed interface Filter {
 
     @Override
     public Truth test(FilterTarget entry, Predicate<AttributeType> readable) {
-      return combine(checks, Truth.TRUE, entry, readable);
+      Truth truth = combine(checks, Truth.TRUE, entry, readable);
+      return truth == Truth.FALSE && entry.withholds(this) ? Truth.UNDEFINED : truth;
     }
   }
 
@@ -107,7 +108,9 @@ public sealed interface Filter {
 
     @Override
     default Truth test(FilterTarget entry, Predicate<AttributeType> readable) {
-      return readable.test(attr().type()) ? Truth.of(holds(entry)) : Truth.UNDEFINED;
+      return readable.test(attr().type()) && !entry.withholds(this)
+          ? Truth.of(holds(entry))
+          : Truth.UNDEFINED;
     }
   }
 

@@ -16,6 +16,14 @@ public interface FilterTarget {
     return anyValue(term.attr(), term);
   }
 
+  /**
+   * Whether its reader may not learn if the term holds, though they may read the attribute. For an
+   * OR, whether that goes for any of its terms.
+   */
+  default boolean withholds(Filter term) {
+    return false;
+  }
+
   /** Whether following {@code attr} from this entry, any number of times, reaches the name. */
   default boolean inChain(Attr attr, Dn dn) {
     return hasValue(Filter.Equal.of(attr, dn));

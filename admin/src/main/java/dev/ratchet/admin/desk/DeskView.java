@@ -192,8 +192,8 @@ public record DeskView(Directory directory, Security security, ReadAccess access
         ShownChange.Values shown =
             new ShownChange.Values(
                 values.name(),
-                seen(attr, values.oldValues()),
-                seen(attr, values.newValues()),
+                seen(account, attr, values.oldValues()),
+                seen(account, attr, values.newValues()),
                 values.note());
         if (shown.oldValues().size() + shown.newValues().size() + shown.note().length() > 0) {
           attributes.add(shown);
@@ -213,14 +213,18 @@ public record DeskView(Directory directory, Security security, ReadAccess access
         attributes);
   }
 
-  private List<String> seen(Attr attr, List<String> values) {
+  private List<String> seen(Entry account, Attr attr, List<String> values) {
     return values.stream()
-        .filter(value -> access.asSeen(Attribute.of(attr, List.of(value.getBytes(UTF_8)))) != null)
+        .filter(value -> access.asSeen(account, only(attr, value)) != null)
         .toList();
   }
 
+  private static Attribute only(Attr attr, String value) {
+    return Attribute.of(attr, List.of(value.getBytes(UTF_8)));
+  }
+
   private String seenName(String name) {
-    return seen(Types.MEMBER.attr(), List.of(name)).isEmpty() ? "(hidden)" : name;
+    return access.asSeen(only(Types.MEMBER.attr(), name)) == null ? "(hidden)" : name;
   }
 
   /**

@@ -43,7 +43,7 @@ public final class DynamicGroup {
   DynamicGroup(Entry entry, Directory directory) {
     this.directory = directory;
     id = entry.id();
-    members = membersOf(entry.values(Types.OBJECT_CLASS.attr()), entry.schema());
+    members = membersOf(entry);
   }
 
   public long id() {
@@ -105,8 +105,11 @@ public final class DynamicGroup {
     return known(classes, schema).anyMatch(each -> each.isSubclassOf(own));
   }
 
-  private static Attr membersOf(List<byte[]> classes, Schema schema) {
-    boolean unique = known(classes, schema).anyMatch(each -> each.requires(Types.UNIQUE_MEMBER));
+  /** The same as {@link #members}. */
+  public static Attr membersOf(Entry group) {
+    boolean unique =
+        known(group.values(Types.OBJECT_CLASS.attr()), group.schema())
+            .anyMatch(each -> each.requires(Types.UNIQUE_MEMBER));
     return (unique ? Types.UNIQUE_MEMBER : Types.MEMBER).attr();
   }
 

@@ -32,6 +32,11 @@ record GroupedEntry(Entry entry, FilterTarget stored, Memberships memberships)
   }
 
   @Override
+  public boolean withholds(Filter term) {
+    return stored.withholds(term);
+  }
+
+  @Override
   public boolean hasValue(Filter.Equal term) {
     if (memberships.isDateOfGroup(entry, term.attr())) {
       return anyValue(term.attr(), term);

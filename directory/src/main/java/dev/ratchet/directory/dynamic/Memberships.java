@@ -95,7 +95,10 @@ public record Memberships(DynamicGroups groups, Reader reader, LatestChange late
   /** The values that URLs give the attribute. A listing of members ends at {@code enough}. */
   List<byte[]> computed(Entry entry, Attr attr, int enough) {
     if (attr.equals(MEMBER_OF) && !groups.isEmpty()) {
-      return dynamicGroupsOf(entry).stream().map(Entry::dnBytes).toList();
+      return dynamicGroupsOf(entry).stream()
+          .filter(group -> reader.membership(entry, group))
+          .map(Entry::dnBytes)
+          .toList();
     }
     return DerivedAttributes.memberKind(attr) != null
             && asGroup(entry) instanceof DynamicGroup group
@@ -135,6 +138,7 @@ public record Memberships(DynamicGroups groups, Reader reader, LatestChange late
           .forEach(holding::add);
       for (Entry group : holding) {
         if (reader.entry(group)
+            && (!through.equals(Types.MEMBER_OF) || reader.membership(at, group))
             && found.put(group.id(), group) == null
             && reader.attribute(group, through)) {
           open.add(group);

@@ -35,6 +35,11 @@ public interface Reader {
 
   boolean attribute(Entry entry, AttributeType type);
 
+  /** Whether the entry's memberOf may show them the group. */
+  default boolean membership(Entry member, Entry group) {
+    return true;
+  }
+
   /** The entry with the stored values that they see. */
   FilterTarget asStored(Entry entry);
 }

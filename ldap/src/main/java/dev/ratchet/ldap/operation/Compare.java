@@ -81,7 +81,7 @@ public final class Compare {
       Filter present,
       FilterTarget target,
       Predicate<AttributeType> readable) {
-    if (!readable.test(attr.type())) {
+    if (!readable.test(attr.type()) || target.withholds(equal)) {
       return new LdapReply(ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "no right to read " + attr);
     }
     if (equal.matches(target, readable)) {

@@ -135,6 +135,18 @@ public final class ReadAccess implements Reader {
             || (key && Secrets.isMasterPrincipal(entry)));
   }
 
+  @Override
+  public boolean membership(Entry member, Entry group) {
+    return !(hiddenGroupsOf(member) instanceof HiddenMemberships hidden && hidden.hides(group));
+  }
+
+  /** Null if no rule hides any group's members from the caller. */
+  @Nullable HiddenMemberships hiddenGroupsOf(Entry member) {
+    return isUnderRules() && rights().readRules().mayHideMembers(rights())
+        ? new HiddenMemberships(member, this, directory)
+        : null;
+  }
+
   /** Whether a filter matches an entry that passed {@link #entry}, by what the caller may read. */
   public boolean matches(Filter filter, Entry entry) {
     return filter.matches(asSeen(entry), type -> attribute(entry, type));
@@ -158,10 +170,20 @@ public final class ReadAccess implements Reader {
 
   private @Nullable Attribute storedAsSeen(Entry entry, Attr attr) {
     if (!SeenEntry.sumsUpOthers(attr) || !isUnderRules()) {
-      return entry.attribute(attr) instanceof Attribute whole ? asSeen(whole) : null;
+      return entry.attribute(attr) instanceof Attribute whole ? asSeen(entry, whole) : null;
     }
     List<byte[]> values = new SeenEntry(entry, this, directory).summary(attr);
     return values.isEmpty() ? null : Attribute.of(attr, values);
+  }
+
+  /** The same as {@link #asSeen(Attribute)} for any attribute of this entry, memberOf too. */
+  public @Nullable Attribute asSeen(Entry entry, Attribute whole) {
+    if (!whole.attr().type().equals(Types.MEMBER_OF)
+        || !(hiddenGroupsOf(entry) instanceof HiddenMemberships hidden)) {
+      return asSeen(whole);
+    }
+    List<byte[]> shown = whole.values().stream().filter(value -> !hidden.hides(value)).toList();
+    return shown.isEmpty() ? null : asSeen(Attribute.of(whole.attr(), shown));
   }
 
   /** The attribute without the values that name hidden entries, or null if that leaves none. */

@@ -2,11 +2,13 @@ package dev.ratchet.security.access;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.FilterTarget;
+import dev.ratchet.schema.Types;
 import dev.ratchet.schema.ValueTest;
 import dev.ratchet.schema.View;
 import java.util.ArrayDeque;
@@ -43,6 +45,10 @@ record SeenEntry(Entry entry, ReadAccess access, Directory directory) implements
   public boolean anyValue(Attr attr, ValueTest test) {
     if (sumsUpOthers(attr)) {
       return summary(attr).stream().anyMatch(test::test);
+    } else if (hidesGroupsIn(attr)) {
+      return entry.attribute(attr) instanceof Attribute whole
+          && access.asSeen(entry, whole) instanceof Attribute seen
+          && seen.anyValue(test);
     }
     return entry.anyValue(
         attr,
@@ -55,9 +61,20 @@ record SeenEntry(Entry entry, ReadAccess access, Directory directory) implements
             : test);
   }
 
+  private boolean hidesGroupsIn(Attr attr) {
+    return attr.type().equals(Types.MEMBER_OF) && access.hiddenGroupsOf(entry) != null;
+  }
+
+  @Override
+  public boolean withholds(Filter term) {
+    return (!(term instanceof Filter.Leaf leaf) || leaf.attr().type().equals(Types.MEMBER_OF))
+        && access.hiddenGroupsOf(entry) instanceof HiddenMemberships hidden
+        && hidden.withholds(term);
+  }
+
   @Override
   public boolean has(Attr attr) {
-    return (sumsUpOthers(attr) || access.hidesNamesIn(attr))
+    return (sumsUpOthers(attr) || hidesGroupsIn(attr) || access.hidesNamesIn(attr))
         ? FilterTarget.super.has(attr)
         : entry.has(attr);
   }
@@ -97,6 +114,7 @@ record SeenEntry(Entry entry, ReadAccess access, Directory directory) implements
         .filter(Objects::nonNull)
         .map(directory::get)
         .filter(Objects::nonNull)
+        .filter(next -> !attr.type().equals(Types.MEMBER_OF) || access.membership(holder, next))
         .toList();
   }
 

@@ -18,8 +18,10 @@ record SeenGroups(Entry member, ReadAccess access, Directory directory) {
     ArrayDeque<Entry> open = new ArrayDeque<>(List.of(member));
     for (Entry at = open.poll(); at != null; at = open.poll()) {
       for (long id : at.groups()) {
-        if (met.add(id)
+        if (!met.contains(id)
             && directory.get(id) instanceof Entry group
+            && access.membership(at, group)
+            && met.add(id)
             && access.entry(group)
             && !GroupType.of(group).isMailingList()) {
           if (access.attribute(group, Types.OBJECT_SID)) {

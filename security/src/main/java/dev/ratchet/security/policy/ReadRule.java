@@ -36,6 +36,9 @@ public record ReadRule(
     boolean opens) {
   static final String CLASS = "ratchetReadRule";
 
+  /** The {@link #hidingDepth} that no rule overrules. */
+  static final int OUTRANKS_ALL = Integer.MAX_VALUE;
+
   /** Who may read, beside administrators and the rule's members. */
   public enum Audience {
     SELF,
@@ -139,7 +142,7 @@ public record ReadRule(
     boolean outranksAll =
         (!scopes.everywhere() && entry.isWithin(EntryId.LOST_AND_FOUND))
             || (depth != Scopes.NOT_COVERED && audience.contains(Audience.NOBODY_ELSE));
-    return outranksAll ? Integer.MAX_VALUE : depth;
+    return outranksAll ? OUTRANKS_ALL : depth;
   }
 
   /** Whether it admits the caller to every entry that it covers. */

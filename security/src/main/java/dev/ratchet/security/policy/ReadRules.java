@@ -127,17 +127,36 @@ public final class ReadRules {
         .contains(CONFLICT_MARK);
   }
 
-  /** Among equally deep scopes, rules on the type itself come before those on its supertype. */
+  /** Whether a rule may hide any group's members from the caller. */
+  public boolean mayHideMembers(Rights rights) {
+    return !onAttribute.isEmpty()
+        && (mayHide(Types.MEMBER, rights) || mayHide(Types.UNIQUE_MEMBER, rights));
+  }
+
+  private boolean mayHide(AttributeType type, Rights rights) {
+    return onAttribute.getOrDefault(type.key(), List.of()).stream()
+            .anyMatch(rule -> !rule.admits(rights))
+        || (type.supertype() instanceof AttributeType above && mayHide(above, rights));
+  }
+
+  /**
+   * A rule that hides a group's list of members hides the group in an entry's memberOf too, unless
+   * a rule on memberOf shows that entry's and may overrule it.
+   */
+  public boolean hideMembership(Entry member, Entry group, AttributeType list, Rights rights) {
+    Ruling onList = ruling(list, group, rights);
+    return onList.decides()
+        && !onList.shown
+        && (onList.depth == ReadRule.OUTRANKS_ALL
+            || !ruling(Types.MEMBER_OF, member, rights).shown);
+  }
+
   boolean showAttribute(Entry entry, AttributeType type, Rights rights) {
     // Without its definition, nobody can tell whether it is a subtype of something hidden.
     if (!type.known()) {
       return false;
     }
-    Ruling deepest = Ruling.NONE;
-    for (AttributeType at = type; at != null && !onAttribute.isEmpty(); at = at.supertype()) {
-      Ruling ruling = ruling(onAttribute.getOrDefault(at.key(), List.of()), entry, rights);
-      deepest = ruling.depth > deepest.depth ? ruling : deepest;
-    }
+    Ruling deepest = ruling(type, entry, rights);
     // A view that no rule names is hidden with the attributes that it is made from.
     if (!deepest.decides()
         && type.view() instanceof View view
@@ -161,6 +180,16 @@ public final class ReadRules {
                     && rule.admits(rights)
                     && rule.scopes().tops().stream()
                         .anyMatch(top -> !top.deleted() && top.name().parent().isWithin(dn)));
+  }
+
+  /** Among equally deep scopes, rules on the type itself come before those on its supertype. */
+  private Ruling ruling(AttributeType type, Entry entry, Rights rights) {
+    Ruling deepest = Ruling.NONE;
+    for (AttributeType at = type; at != null && !onAttribute.isEmpty(); at = at.supertype()) {
+      Ruling ruling = ruling(onAttribute.getOrDefault(at.key(), List.of()), entry, rights);
+      deepest = ruling.depth > deepest.depth ? ruling : deepest;
+    }
+    return deepest;
   }
 
   private static Ruling ruling(List<ReadRule> rules, Entry entry, Rights rights) {

@@ -1,0 +1,153 @@
+package dev.ratchet.ldap;
+
+import static dev.ratchet.ldap.Clinic.BASE;
+import static dev.ratchet.ldap.Clinic.EVERYONE;
+import static dev.ratchet.ldap.Clinic.user;
+import static dev.ratchet.ldap.Expect.refused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SearchRequest;
+import com.unboundid.ldap.sdk.SearchResult;
+import com.unboundid.ldap.sdk.SearchResultEntry;
+import com.unboundid.ldap.sdk.SearchScope;
+import com.unboundid.ldap.sdk.controls.ContentSyncRequestControl;
+import com.unboundid.ldap.sdk.controls.ContentSyncRequestMode;
+import com.unboundid.ldap.sdk.controls.ServerSideSortRequestControl;
+import com.unboundid.ldap.sdk.controls.SortKey;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A rule that hides a group's members hides the group in their memberOf. */
+class HiddenMembershipTest extends OneClinic {
+  private static final String CASES = "ou=cases," + BASE;
+  private static final String STORED = "cn=a stored," + CASES;
+  private static final String DYNAMIC = "cn=a dynamic," + CASES;
+  private static final String FIRM = "cn=firm," + CASES;
+  private static final String UNIQUE = "cn=unique," + CASES;
+  private static final String OUTER = "cn=outer," + BASE;
+  private static final String CHAIN = ":1.2.840.113556.1.4.1941:";
+
+  @AutoClose static LDAPConnection stranger;
+
+  @BeforeAll
+  static void start() throws Exception {
+    admin.add("dn: " + CASES, "objectClass: organizationalUnit");
+    admin.add(
+        "dn: " + STORED, "objectClass: groupOfNames", "member: " + user(1), "member: " + user(4));
+    admin.add("dn: " + FIRM, "objectClass: groupOfNames", "member: " + user(4));
+    admin.add("dn: " + UNIQUE, "objectClass: groupOfUniqueNames", "uniqueMember: " + user(3));
+    admin.add(
+        "dn: " + DYNAMIC,
+        "objectClass: groupOfURLs",
+        "memberURL: ldap:///" + user(1) + "??base?(objectClass=*)");
+    admin.add(
+        "dn: " + OUTER, "objectClass: groupOfNames", "member: " + STORED, "member: " + DYNAMIC);
+    admin.add("dn: cn=b open," + BASE, "objectClass: groupOfNames", "member: " + user(6));
+    rule("cases", CASES, "member", "member: " + user(5));
+    rule("firm", FIRM, "member", "ratchetAudience: nobody-else");
+    rule("own", user(4), "memberOf", "ratchetAudience: self");
+    stranger = clinic.as(2);
+  }
+
+  private static void rule(String name, String scope, String attribute, String admitted)
+      throws Exception {
+    admin.add(
+        "dn: cn=" + name + ",cn=config",
+        "objectClass: ratchetReadRule",
+        "ratchetScope: " + scope,
+        "ratchetAttribute: " + attribute,
+        admitted);
+  }
+
+  @Test
+  void inResultsAndTheFeed() throws Exception {
+    assertThat(groups(stranger, 1)).containsExactly(EVERYONE);
+    assertThat(stranger.getEntry(user(1), "tokenGroups").getAttribute("tokenGroups"))
+        .isEqualTo(stranger.getEntry(user(2), "tokenGroups").getAttribute("tokenGroups"));
+    SearchRequest feed = new SearchRequest(user(1), SearchScope.BASE, "(cn=*)", "memberOf");
+    feed.setControls(new ContentSyncRequestControl(ContentSyncRequestMode.REFRESH_ONLY));
+    assertThat(stranger.searchForEntry(feed).getAttributeValues("memberOf"))
+        .containsExactly(EVERYONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {STORED, DYNAMIC})
+  void inFiltersAndCompares(String group) throws Exception {
+    String term = "(memberOf=" + group + ")";
+    for (String filter :
+        List.of(
+            term,
+            "(memberOf" + CHAIN + "=" + group + ")",
+            "(|" + term + "(sn=x)".repeat(9) + ")")) {
+      assertThat(found(admin, filter)).contains(user(1));
+      assertThat(found(stranger, filter)).isEmpty();
+      assertThat(found(stranger, "(!" + filter + ")")).isEmpty();
+    }
+    for (int person = 1; person <= 2; person++) {
+      String dn = user(person);
+      refused(ResultCode.INSUFFICIENT_ACCESS_RIGHTS, () -> stranger.compare(dn, "memberOf", group));
+    }
+  }
+
+  @Test
+  void inAChainThroughIt() throws Exception {
+    assertThat(found(stranger, "(memberOf" + CHAIN + "=" + OUTER + ")"))
+        .containsExactlyInAnyOrder(STORED, DYNAMIC);
+  }
+
+  @Test
+  void inASort() throws Exception {
+    SearchRequest request =
+        new SearchRequest(
+            BASE,
+            SearchScope.SUB,
+            "(|(entryDN=%s)(entryDN=%s))".formatted(user(1), user(6)),
+            "1.1");
+    request.setControls(new ServerSideSortRequestControl(true, new SortKey("memberOf")));
+    assertThat(names(admin.search(request))).containsExactly(user(1), user(6));
+    assertThat(names(stranger.search(request))).containsExactly(user(6), user(1));
+  }
+
+  @Test
+  void butNotFromThoseWhomItAdmitsNorInAnotherAttribute() throws Exception {
+    try (LDAPConnection admitted = clinic.as(5)) {
+      assertThat(groups(admitted, 1)).containsExactlyInAnyOrder(EVERYONE, STORED, DYNAMIC);
+    }
+    assertThat(groups(stranger, 3)).containsExactlyInAnyOrder(EVERYONE, UNIQUE);
+    assertThat(found(stranger, "(!(memberOf=" + UNIQUE + "))"))
+        .contains(user(1))
+        .doesNotContain(user(3));
+  }
+
+  @Test
+  void aRuleOnMemberOfShowsItUnlessTheOtherAdmitsNobodyElse() throws Exception {
+    try (LDAPConnection self = clinic.as(4)) {
+      assertThat(groups(self, 4)).containsExactlyInAnyOrder(EVERYONE, STORED);
+      assertThat(found(self, "(memberOf=" + STORED + ")")).containsExactly(user(4));
+    }
+  }
+
+  private static String[] groups(LDAPConnection client, int person) throws LDAPException {
+    return client.getEntry(user(person), "memberOf").getAttributeValues("memberOf");
+  }
+
+  private static List<String> found(LDAPConnection client, String filter) throws LDAPException {
+    String few = "(|(objectClass=groupOfNames)(objectClass=groupOfURLs)%s)";
+    String people =
+        "(entryDN=%s)(entryDN=%s)(entryDN=%s)(entryDN=%s)"
+            .formatted(user(1), user(2), user(3), user(4));
+    return names(
+        client.search(BASE, SearchScope.SUB, "(&" + few.formatted(people) + filter + ")", "1.1"));
+  }
+
+  private static List<String> names(SearchResult result) {
+    return result.getSearchEntries().stream().map(SearchResultEntry::getDN).toList();
+  }
+}

@@ -1,0 +1,64 @@
+package dev.ratchet.security.access;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.dynamic.DynamicGroup;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Types;
+import dev.ratchet.security.policy.Rights;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The groups that one caller may not find in one entry's memberOf, since a read rule hides their
+ * members. No answer here depends on whether the entry is a member.
+ */
+record HiddenMemberships(Entry member, ReadAccess access, Directory directory) {
+  boolean hides(Entry group) {
+    return ((group.row().hasMembers(MemberKind.MEMBER) || computes(group, Types.MEMBER))
+            && hides(group, Types.MEMBER))
+        || ((group.row().hasMembers(MemberKind.UNIQUE_MEMBER)
+                || computes(group, Types.UNIQUE_MEMBER))
+            && hides(group, Types.UNIQUE_MEMBER));
+  }
+
+  private static boolean computes(Entry group, AttributeType list) {
+    return group.hasUrls() && DynamicGroup.membersOf(group).type().equals(list);
+  }
+
+  private boolean hides(Entry group, AttributeType list) {
+    Rights rights = access.rights();
+    return rights.readRules().hideMembership(member, group, list, rights);
+  }
+
+  /** A group that has been deleted or renamed since goes by the nearest entry above its name. */
+  boolean hides(byte[] value) {
+    if (!(Dn.parseOrNull(value) instanceof Dn dn)) {
+      return false;
+    }
+    return directory.get(dn) instanceof Entry group
+        ? hides(group)
+        : directory.get(directory.matched(dn)) instanceof Entry above
+            && (hides(above, Types.MEMBER) || hides(above, Types.UNIQUE_MEMBER));
+  }
+
+  /** A term that names such a group is undefined, so that its negation admits no member either. */
+  boolean withholds(Filter term) {
+    return term instanceof Filter.Or or
+        ? or.terms().stream().anyMatch(each -> each instanceof Filter.Leaf && withholds(each))
+        : groupIn(term) instanceof Dn dn
+            && directory.get(dn) instanceof Entry group
+            && access.entry(group)
+            && hides(group);
+  }
+
+  private static @Nullable Dn groupIn(Filter term) {
+    return switch (term) {
+      case Filter.Equal it when it.attr().type().equals(Types.MEMBER_OF) -> it.dn();
+      case Filter.InChain it when it.attr().type().equals(Types.MEMBER_OF) -> it.dn();
+      default -> null;
+    };
+  }
+}
