@@ -19,6 +19,7 @@ final class ForwardReadsCheck {
 
   static Verdict check(History history) {
     Map<Key, List<Event>> writes = history.writes();
+    UnknownWrites unknown = new UnknownWrites(history);
     Map<View, Long> known = new HashMap<>();
     List<String> violations = new ArrayList<>();
     long reads = 0;
@@ -32,7 +33,9 @@ final class ForwardReadsCheck {
       if (event.type() == Event.Type.READ) {
         reads++;
         List<Event> ofKey = writes.getOrDefault(key, List.of());
-        if (key.kind() != Key.Kind.DEVICE && explainedByUnknownWrite(event, ofKey)) {
+        if (unknown.explain(event)) {
+          known.merge(
+              view, event.value(), key.kind() == Key.Kind.COVER ? (_, it) -> it : Math::max);
           continue;
         }
         if (before != null && wentBack(event, before, ofKey)) {
@@ -57,15 +60,6 @@ final class ForwardReadsCheck {
     }
     String evidence = "%,d reads of keys that were being written".formatted(reads);
     return new Verdict("Forward only", evidence, violations);
-  }
-
-  private static boolean explainedByUnknownWrite(Event read, List<Event> writes) {
-    for (Event write : writes) {
-      if (write.type() == Event.Type.UNKNOWN && couldBeSeenBy(write, read)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static boolean wentBack(Event read, long before, List<Event> writes) {

@@ -47,6 +47,59 @@ class VerdictTest {
   }
 
   @Test
+  void anUnknownWriteThatWasSeenAndReplacedExcusesNothing() {
+    event(WRITER, PASSWORD, UNKNOWN, 5).event(WRITER, PASSWORD, READ, 5);
+    event(WRITER, PASSWORD, SAVED, 6);
+    assertThat(brokenIf(PASSWORD, 5)).containsExactly("Saved");
+    assertThat(brokenIf(PASSWORD, 6)).isEmpty();
+    event(WRITER, PASSWORD, READ, 5);
+    assertThat(broken()).containsExactly("Forward only");
+  }
+
+  @Test
+  void anUnknownWriteThatWasReadStays() {
+    event(WRITER, PASSWORD, SAVED, 5).event(WRITER, PASSWORD, UNKNOWN, 6);
+    event(WRITER, PASSWORD, READ, 6).event(WRITER, PASSWORD, READ, 6);
+    assertThat(brokenIf(PASSWORD, 6)).isEmpty();
+    event(WRITER, PASSWORD, READ, 5);
+    assertThat(broken()).containsExactly("Forward only");
+  }
+
+  @Test
+  void eachUnknownEditChangesAMembershipOnce() {
+    event(WRITER, COVER, SAVED, PRESENT);
+    event(WRITER, COVER, UNKNOWN, ABSENT).event(WRITER, COVER, UNKNOWN, PRESENT);
+    event(WRITER, COVER, READ, ABSENT).event(WRITER, COVER, READ, PRESENT);
+    assertThat(brokenIf(COVER, PRESENT)).isEmpty();
+    event(WRITER, COVER, READ, ABSENT);
+    assertThat(broken()).containsExactly("Forward only");
+  }
+
+  @Test
+  void aSecondSavedAddShowsThatTheUnknownRemovalCameBeforeIt() {
+    event(WRITER, COVER, SAVED, PRESENT).event(WRITER, COVER, UNKNOWN, ABSENT);
+    assertThat(brokenIf(COVER, ABSENT)).isEmpty();
+    event(WRITER, COVER, SAVED, PRESENT);
+    assertThat(broken()).containsExactly("Saved");
+  }
+
+  @Test
+  void aReadThatOvertookASavedWriteProvesNoOrder() {
+    event(WRITER, PASSWORD, UNKNOWN, 5).event(WRITER, PASSWORD, READ, 5);
+    history.events().add(new Event(WRITER, PASSWORD, SAVED, 6, 0));
+    event(WRITER, PASSWORD, READ, 5);
+    assertThat(brokenIf(PASSWORD, 5)).isEmpty();
+  }
+
+  @Test
+  void aSavedUndeleteShowsThatTheUnknownDeleteCameBeforeIt() {
+    event(WRITER, DEVICE, SAVED, PRESENT).event(WRITER, DEVICE, UNKNOWN, ABSENT);
+    assertThat(brokenIf(DEVICE, ABSENT)).isEmpty();
+    event(READER, DEVICE, SAVED, PRESENT);
+    assertThat(broken()).containsExactly("Saved");
+  }
+
+  @Test
   void aRefusedWriteMustLeaveNoTrace() {
     event(WRITER, DEVICE, REFUSED, PRESENT);
     assertThat(brokenIf(DEVICE, ABSENT)).isEmpty();
