@@ -15,6 +15,10 @@ from trial.usage import Figures
 
 SHOWN_LINES = 10
 LINE_WIDTH = 240
+# The seconds that the guarantees give a heal.
+CONVERGES_WITHIN = 60
+# Work is timed from when it was due, and fails after three timeouts of 2 s.
+PATIENCE = 6
 
 
 class Report:
@@ -26,10 +30,10 @@ class Report:
         self.passed = True
 
     def write(self, faults: list[Fault]) -> bool:
-        """False after a wrong answer, a failed recovery or a missing record."""
+        """False after a wrong answer, a needless failure, a late recovery or no record."""
         if absent := len(self.machine.plan.machines) - len(self.machines):
             self.fail(f"{absent} machines sent no records")
-        self.clients()
+        self.clients(faults)
         self.lines.append("")
         for index, fault in enumerate(faults):
             self.fault(index, fault)
@@ -44,7 +48,7 @@ class Report:
         self.lines.append(f"FAILED: {why}")
         self.passed = False
 
-    def clients(self) -> None:
+    def clients(self, faults: list[Fault]) -> None:
         recordings = []
         for output in sorted(self.folder.glob("clients-*.txt")):
             recording = output.with_suffix(".rec")
@@ -59,6 +63,7 @@ class Report:
         self.lines += (n for n in text.splitlines() if not re.match(r"\d+ \|", n))
         if "wrong answers: 0" not in self.lines:
             self.fail("not every answer was right")
+        self.failures(text, faults)
         self.lines += ["", "By site: failed, then p50, p99 and worst 5 s' p99 in ms"]
         by_site: dict[str, list[Path]] = defaultdict(list)
         for recording in recordings:
@@ -66,6 +71,21 @@ class Report:
         with ThreadPoolExecutor(os.cpu_count()) as pool:
             self.lines += pool.map(self.site, by_site, by_site.values())
         self.lines += ["", *(self.folder / "traffic.txt").read_text().splitlines()[1:]]
+
+    def failures(self, timeline: str, faults: list[Fault]) -> None:
+        """Requests may fail from the first fault until a minute after the last."""
+        moments = [self.measured_from + fault.second for fault in faults]
+        excused = range(0)
+        if moments:
+            excused = range(min(moments) - PATIENCE, max(moments) + CONVERGES_WITHIN)
+        failed = sum(
+            int(count)
+            for second, row in re.findall(r"(?m)^(\d+) \|(.*)", timeline)
+            if int(second) not in excused
+            for count in re.findall(r"(\d+) failed", row)
+        )
+        if failed:
+            self.fail(f"{failed} requests failed with no fault to explain it")
 
     def site(self, name: str, recordings: list[Path]) -> str:
         text = self.machine.output_of("bench", "report", "--json", *recordings)[1]
@@ -87,6 +107,8 @@ class Report:
             median = times[len(times) // 2][0]
             line += f": {len(times)} {end}, median {median:.1f} s; slowest {slowest}"
         self.lines.append(line)
+        if fault.verb == "heal" and times and times[-1][0] > CONVERGES_WITHIN:
+            self.fail(f"the heal took over {CONVERGES_WITHIN} s")
         for share in shares:
             if "error" in share:
                 self.fail(share["error"])
