@@ -7,6 +7,7 @@ import static dev.ratchet.interop.importing.Imports.entry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.security.hashing.Passwords;
@@ -310,12 +311,13 @@ class ImportTest {
         .noneMatch(line -> line.startsWith("entryCSN"));
   }
 
-  /** These samples are other projects', so {@code -Dexports=DIR} must name a copy of them. */
+  /** These samples are other projects', so the long tier names a copy in {@code -Dexports=DIR}. */
   @EnabledIfSystemProperty(named = "exports", matches = ".+")
   @ParameterizedTest
   @CsvSource({"Ace.ldif, 158", "Example.ldif, 161", "example_com.slapcat.ldif, 15"})
   void realExportsLoadAsTheyAre(String name, int count) throws IOException {
     Path file = Path.of(System.getProperty("exports"), name);
+    assumeTrue(!name.contains("slapcat") || Files.exists(file), "only the source of 389-ds has it");
     String first = imports.of(file);
     assertThat(first.lines().filter(line -> line.startsWith("dn:") && !line.endsWith("cn=config")))
         .hasSize(count);
