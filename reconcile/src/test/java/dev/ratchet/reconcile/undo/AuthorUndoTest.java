@@ -331,6 +331,21 @@ class AuthorUndoTest extends UndoFixture {
     assertThat(undo()).isEmpty();
   }
 
+  /** A server leaves the announcement of another's end to that one for half a second. */
+  @Test
+  void soIsOneThatCameBeforeTheEndWasAnnounced() {
+    millisBetweenWrites = 0;
+    passOnBoth(1000 - east.core.timeMillis() % 1000);
+    asAdminInWest(nurseForAnHour(BOB));
+    exchange();
+    passOnBoth(3_600_100);
+    assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
+    as(job, nurseForAnHour(BOB));
+    assertThat(undo()).hasSize(1);
+    assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
+    assertThat(undo()).isEmpty();
+  }
+
   @Test
   void aDeletedMemberKeepsItsEnd() {
     as(job, nurseForAnHour(BOB));
