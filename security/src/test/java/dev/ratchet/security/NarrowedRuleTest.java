@@ -10,12 +10,18 @@ import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static dev.ratchet.directory.write.fixture.WritableStore.unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.Filter;
+import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.security.policy.Caller;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rule that loses its scopes or its attributes must not become a rule about everything. */
 class NarrowedRuleTest extends TwoServers {
@@ -68,6 +74,45 @@ class NarrowedRuleTest extends TwoServers {
     pass(1000);
     server.save(modify("cn=r,cn=config", "replace: ratchetScope"));
     assertThat(server.security.isAdministrator(server.signIn(CAT))).isTrue();
+  }
+
+  @Test
+  void norDoesOneThatHasWaited() {
+    server.save(role("r", "administrator", CAT));
+    pass(1000);
+    WriteOptions late = WriteOptions.NONE.forRequester(WritableStore.waited(200));
+    assertThat(server.start(modify("cn=r,cn=config", "replace: ratchetScope"), late).join().saved())
+        .isTrue();
+    assertThat(server.security.isAdministrator(server.signIn(CAT))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRuleStillHidesAfterAReplaceOfTheAttributesThatItNeverHad(boolean conditional)
+      throws LDAPException {
+    server.save(readRule("hide", "ratchetScope: " + BOB));
+    pass(1000);
+    WriteOptions options =
+        conditional
+            ? WriteOptions.NONE.asserting(Filter.create("(!(ratchetAttribute=*))")).needingOwner()
+            : WriteOptions.NONE.forRequester(WritableStore.waited(200));
+    String write = modify("cn=hide,cn=config", "replace: ratchetAttribute");
+    assertThat(server.start(write, options).join().saved()).isTrue();
+    assertThat(reads(server.signIn(CAT), BOB, "sn")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "|ratchetAttribute: cn"})
+  void andAfterAPermissiveDeleteOfThem(String value) {
+    server.save(readRule("hide", "ratchetScope: " + BOB));
+    String write = modify("cn=hide,cn=config", "delete: ratchetAttribute" + value);
+    assertThat(server.code(write)).isEqualTo(16);
+    WriteOptions permissive = new WriteOptions(null, false, false, true, false);
+    pass(1000);
+    assertThat(
+            server.start(write, permissive.forRequester(WritableStore.waited(200))).join().saved())
+        .isTrue();
+    assertThat(reads(server.signIn(CAT), BOB, "sn")).isFalse();
   }
 
   @Test

@@ -80,6 +80,11 @@ public interface WriteGuard {
     return mods;
   }
 
+  /** Whether a modify that leaves the attribute without values must stamp nothing on it. */
+  default boolean keepsAbsent(Entry current, Attr attr) {
+    return false;
+  }
+
   /** A checked edit as it goes into the change, which may be with a version of its own. */
   default Edit versioned(Edit edit, Entry current, long timeMillis, int format) {
     return edit;

@@ -187,6 +187,14 @@ final class EntryEditor {
     return this;
   }
 
+  /** Makes no edit of those of these attributes that end up without values. */
+  EntryEditor keepingAbsent(Predicate<Attr> attributes) {
+    touched
+        .entrySet()
+        .removeIf(it -> it.getValue().after().isEmpty() && attributes.test(it.getKey()));
+    return this;
+  }
+
   Plan finish() throws Refusal {
     return finish(null);
   }

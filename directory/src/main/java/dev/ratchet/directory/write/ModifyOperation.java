@@ -43,7 +43,10 @@ record ModifyOperation(
     if (editor.redefined() instanceof Schema next) {
       guard.allowSchema(next);
     }
-    return editor.withOwnVersions(guard::givesVersionTo).finish();
+    return editor
+        .keepingAbsent(attr -> guard.keepsAbsent(current, attr))
+        .withOwnVersions(guard::givesVersionTo)
+        .finish();
   }
 
   /** A backdated write merges like another server's, and so may leave a group without members. */

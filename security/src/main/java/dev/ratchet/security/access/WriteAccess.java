@@ -31,6 +31,7 @@ import dev.ratchet.security.policy.Grants;
 import dev.ratchet.security.policy.LockEdits;
 import dev.ratchet.security.policy.LockVersion;
 import dev.ratchet.security.policy.Role;
+import dev.ratchet.security.policy.RuleLimit;
 import dev.ratchet.security.policy.Standing;
 import dev.ratchet.security.policy.StateViews;
 import dev.ratchet.security.signin.CodeUses;
@@ -39,6 +40,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -314,7 +316,7 @@ public final class WriteAccess implements WriteGuard {
     } else if (bookkeeping instanceof PasswordBookkeeping records && records.self()) {
       throw Refusal.of(ResultCode.BUSY, "your account was renamed meanwhile; try again");
     }
-    if (!current.isWithin(EntryId.BASE) || current.isWithin(EntryId.LOST_AND_FOUND)) {
+    if (mayBeRule(current)) {
       ConfigurationCheck.checkLimits(current, mods);
     }
     boolean editsLock = mods.stream().anyMatch(LockEdits::isLock);
@@ -341,6 +343,18 @@ public final class WriteAccess implements WriteGuard {
     amended = LockEdits.complete(current, all, configuration);
     lockVersion = LockVersion.of(current, amended, clock.millis());
     return amended;
+  }
+
+  private static boolean mayBeRule(Entry entry) {
+    return !entry.isWithin(EntryId.BASE) || entry.isWithin(EntryId.LOST_AND_FOUND);
+  }
+
+  /** Any stamp could later be taken for the trace of a limit that the rule has lost. */
+  @Override
+  public boolean keepsAbsent(Entry current, Attr attr) {
+    return Stream.of(RuleLimit.values())
+        .anyMatch(
+            limit -> limit.attr().equals(attr) && mayBeRule(current) && !limit.wasGiven(current));
   }
 
   /** The update as it goes to the writer, which {@link #amend amends} only a modify. */

@@ -44,7 +44,8 @@ public enum RuleLimit {
 
   /**
    * Any trace of a value counts, and so does the restatement that is left when old removals are
-   * forgotten, whose version lies behind its time. Only a plain replace with no values does not.
+   * forgotten, whose version lies behind its time. Only a plain replace with no values, which
+   * earlier releases stamped, does not.
    */
   public boolean wasGiven(Entry rule) {
     AttributeState state = rule.state().attribute(attr().name());
