@@ -15,8 +15,7 @@ Cause: s0 refuses a peer of 0.5.0 for its version, so that peer never hears of t
 import os
 
 from kit.base import DELETE, FAULT, Lab, Stop, case, check, person, until, user
-from kit.recovery import SMALL, backup
-from kit.restores import advice, restore_whole, saves
+from kit.restores import advice, backup, restore_whole, saves
 
 NEW = os.getcwd()
 OLD = os.path.abspath("target/releases/6a917e871b0a482df229ed1b68e417da12d763b9")
@@ -27,7 +26,7 @@ def main() -> str:
     if not os.path.exists(OLD + "/ratchet"):
         raise Stop("this needs a built checkout of 0.5.0")
     os.chdir(OLD)
-    with Lab(3, entries=[person("ann")], **SMALL) as lab:
+    with Lab(3, entries=[person("ann")], heap="384m", settings=["cache-size=32M"]) as lab:
         lab.command("status", "--check", "--wait", "60")
         file = backup(lab)
         lab("stop", *lab.ports)

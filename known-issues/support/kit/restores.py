@@ -3,7 +3,7 @@
 import shutil
 import subprocess
 
-from kit.base import ADMIN, READ, Stop, temp, until
+from kit.base import ADMIN, READ, Stop, ratchet, temp, until
 from kit.sites import address
 
 
@@ -53,6 +53,12 @@ def backup(lab, name="s0"):
 def empty(lab, *servers):
     for name in servers:
         shutil.rmtree(lab.dir / name / "data", ignore_errors=True)
+
+
+def restore_whole(lab, name, file):
+    empty(lab, name)
+    config = lab.dir / name / "ratchet.conf"
+    done(ratchet("restore", file, "--whole", "--config", config, heap="256m"))
 
 
 def state(lab, name):
