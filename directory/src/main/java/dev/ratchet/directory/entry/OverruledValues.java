@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class OverruledValues {
   private OverruledValues() {}
 
-  static List<byte[]> without(
+  public static List<byte[]> without(
       List<byte[]> values, @Nullable AttributeState attribute, NameResolver resolver) {
     if (!(attribute instanceof StampedValues set)) {
       return values;

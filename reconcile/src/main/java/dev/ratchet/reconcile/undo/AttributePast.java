@@ -218,6 +218,12 @@ final class AttributePast {
     return those(authors, present);
   }
 
+  /** Whether it is among the values that the author has added. */
+  boolean isToGo(byte[] value) {
+    ByteBuffer key = ByteBuffer.wrap(value);
+    return authors.contains(key) && !wanted.getOrDefault(key, false);
+  }
+
   /** All that the events show it would have, whoever has had the last word on them. */
   List<byte[]> wanted() {
     return those(wanted.keySet(), true);

@@ -109,7 +109,7 @@ public final class AuthorUndo {
             directory,
             history,
             undone,
-            new PosixJoins(directory, history, undone),
+            new EntryUses(directory, history, undone),
             operator,
             request.dryRun());
     liftsBars = request.liftBars();

@@ -45,7 +45,7 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past) {
       Directory directory,
       History history,
       Query undone,
-      PosixJoins joins) {
+      EntryUses uses) {
     if (!stampsOf(entry.state())
         .allMatch(stamp -> EntryEvents.precedes(stamp, undone) || history.holds(stamp))) {
       return null;
@@ -58,7 +58,7 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past) {
     Function<String, Meanings> meaning =
         attribute -> new Meanings(schema.attr(attribute).type(), schema, text);
     EntryPast past = new EntryPast(events, undone, meaning);
-    if (past.wouldBeDeleted() && past.usedBy() == null && events.addAll(joins.of(entry))) {
+    if (past.wouldBeDeleted() && past.usedBy() == null && events.addAll(uses.of(entry))) {
       past = new EntryPast(events, undone, meaning);
     }
     return new Subject(entry, tombstone, past);

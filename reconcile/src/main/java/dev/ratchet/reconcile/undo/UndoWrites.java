@@ -46,7 +46,7 @@ record UndoWrites(
     Directory directory,
     History history,
     Query undone,
-    PosixJoins joins,
+    EntryUses uses,
     OperatorWrites writes,
     boolean dryRun) {
   static final String UNKNOWN_CHANGE = "it has a change that the history lacks";
@@ -84,7 +84,7 @@ record UndoWrites(
         if (entry == null) {
           break;
         }
-        if (Subject.read(entry, kept, directory, history, undone, joins)
+        if (Subject.read(entry, kept, directory, history, undone, uses)
             instanceof Subject subject) {
           return step.take(subject);
         }

@@ -6,6 +6,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Name;
+import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.ControlFlags;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.NamedValues;
@@ -31,7 +32,6 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.BarAttributes;
-import dev.ratchet.security.policy.BoundValues;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -182,24 +182,23 @@ final class ValueUndo {
   private void planValues(Attr attr, AttributePast past) {
     Set<ByteBuffer> held =
         subject.stored(attr).stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
-    List<byte[]> removed =
-        shown(
-            attr,
-            past.toMake(false).stream()
-                .filter(value ->
-                    held.contains(ByteBuffer.wrap(value))
-                        && !findsEnds(attr, value)
-                        && !keepsEnd(attr, value)
-                        && !unique.hasGivenUp(entry.id(), attr, value)),
-            false);
-    List<byte[]> added =
-        shown(
-            attr,
-            past.toMake(true).stream()
-                .filter(value ->
-                    !held.contains(ByteBuffer.wrap(value)) && !ends.isOfOutsider(attr, value))
-                .map(value -> withoutStaleFlag(attr, value)),
-            true);
+    List<byte[]> going =
+        past.toMake(false).stream()
+            .filter(value ->
+                held.contains(ByteBuffer.wrap(value))
+                    && !findsEnds(attr, value)
+                    && !keepsEnd(attr, value)
+                    && !unique.hasGivenUp(entry.id(), attr, value))
+            .toList();
+    List<byte[]> coming =
+        past.toMake(true).stream()
+            .filter(
+                value -> !held.contains(ByteBuffer.wrap(value)) && !ends.isOfOutsider(attr, value))
+            .map(value -> withoutStaleFlag(attr, value))
+            .toList();
+    NameEdits due = new NameEdits(going, coming).byMeaning(subject, attr, directory);
+    List<byte[]> removed = shown(attr, due.going().stream(), false);
+    List<byte[]> added = shown(attr, due.coming().stream(), true);
     if (added.stream().anyMatch(value -> unique.isTaken(entry, attr, value, moves))) {
       problems.add("left " + attr + ", since another entry has its old value");
       return;
@@ -215,9 +214,9 @@ final class ValueUndo {
       edits.add(new Mod(Mod.Kind.REPLACE, attr, added));
     } else if (attr.type().equality() == null) {
       // LDAP cannot name one of such values, as of a photo or a fax number.
-      Set<ByteBuffer> going = removed.stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
+      Set<ByteBuffer> gone = AttributePast.keys(removed);
       Stream<byte[]> staying =
-          entry.values(attr).stream().filter(value -> !going.contains(ByteBuffer.wrap(value)));
+          entry.values(attr).stream().filter(value -> !gone.contains(ByteBuffer.wrap(value)));
       edits.add(new Mod(Mod.Kind.REPLACE, attr, Stream.concat(staying, added.stream()).toList()));
     } else {
       edits.add(new Mod(Mod.Kind.DELETE, attr, removed));
@@ -322,7 +321,7 @@ final class ValueUndo {
         left.add(
             "left out the %s %s, which a newer account has"
                 .formatted(attr, new String(value, UTF_8)));
-      } else if (versionIfDue(attr, kind, value, present) instanceof Long version) {
+      } else if (versionIfDue(attr, kind, past, value, present) instanceof Long version) {
         byVersion.computeIfAbsent(version, _ -> new ArrayList<>(1)).add(value);
       }
     }
@@ -343,7 +342,8 @@ final class ValueUndo {
   }
 
   /** Null unless a member value is the other way, and nobody has stamped it since the author. */
-  private @Nullable Long versionIfDue(Attr attr, MemberKind kind, byte[] value, boolean present) {
+  private @Nullable Long versionIfDue(
+      Attr attr, MemberKind kind, AttributePast past, byte[] value, boolean present) {
     byte[] key = attr.type().normalize(value);
     if (UidValue.of(kind, value) != null) {
       // It has no link, and its stored form has the name that its entry had then.
@@ -359,7 +359,10 @@ final class ValueUndo {
             ? live.state()
             : Tombstone.of(directory, id) instanceof Tombstone kept ? kept.state() : null;
     MemberLink link = member == null ? null : member.link(entry.id(), kind);
-    if (present == (entry.hasMemberName(kind, key) || (link != null && link.present()))) {
+    // The author may have turned a text into the link that is about to go.
+    boolean linked =
+        link != null && link.present() && !(present && past.isToGo(BoundName.of(id).bytes()));
+    if (present == (entry.hasMemberName(kind, key) || linked)) {
       return null;
     }
     if (link != null && link.stamp().version() > subject.past().authorsLastVersion()) {
@@ -380,14 +383,8 @@ final class ValueUndo {
     int leftOut = 0;
     for (byte[] value : stored.filter(each -> !isPartOfName(attr, each)).toList()) {
       long id = text.entryIn(attr.type(), value);
-      // Written again, a value that was older than its entry could give that a right. One with a
-      // UID gives none.
       if (id != EntryId.NONE
-          && (!moves.isLive(id)
-              || (added
-                  && BoundValues.ATTRIBUTES.contains(attr)
-                  && EntryValue.partsOf(attr, value).uid().isEmpty()
-                  && !BoundValues.isBound(attr, value, directory)))) {
+          && (!moves.isLive(id) || (added && NameEdits.wouldGainRight(attr, value, directory)))) {
         leftOut++;
         continue;
       }

@@ -1,0 +1,163 @@
+package dev.ratchet.reconcile.undo;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.index.Catalog;
+import dev.ratchet.directory.request.ValueList;
+import dev.ratchet.directory.search.Access;
+import dev.ratchet.directory.search.Cursor;
+import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.history.Event;
+import dev.ratchet.history.EventText;
+import dev.ratchet.history.History;
+import dev.ratchet.history.Query;
+import dev.ratchet.history.ValueChange;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Types;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds where others have named an entry: by memberUid, or as a manager, an owner or the like. Only
+ * the history of the value's holder has such a change. Safe for any thread.
+ */
+final class EntryUses {
+  private static final Attr MEMBER_UID = Types.MEMBER_UID.attr();
+
+  private final Directory directory;
+  private final History history;
+  private final Query undone;
+  private final Map<Long, HolderPast> lists = new ConcurrentHashMap<>();
+
+  EntryUses(Directory directory, History history, Query undone) {
+    this.directory = directory;
+    this.history = history;
+    this.undone = undone;
+  }
+
+  /** The events that the entry's own history would have for a {@code member} value. */
+  List<Event> of(Entry entry) {
+    List<Event> uses = new ArrayList<>(0);
+    Consumer<@Nullable Event> take =
+        use -> {
+          if (use != null) {
+            uses.add(asMembership(entry, use));
+          }
+        };
+    for (byte[] uid : entry.values(Types.UID.attr())) {
+      byte[] key = Types.MEMBER_UID.normalize(uid);
+      forEach(
+          new Filter.Equal(MEMBER_UID, uid, key, null),
+          group ->
+              take.accept(
+                  pastOfList(group)
+                      .use(
+                          group,
+                          ValueList.normal(MEMBER_UID, uid),
+                          group.version(MemberKind.MEMBER_UID, key))));
+    }
+    List<Filter> naming =
+        directory.schema().types().stream()
+            .filter(Catalog::followsNames)
+            .map(type -> names(type.attr(), entry))
+            .toList();
+    forEach(new Filter.Or(naming), holder -> take.accept(useAsName(holder, entry)));
+    return uses;
+  }
+
+  private @Nullable Event useAsName(Entry holder, Entry entry) {
+    // Every entry has its own name as its distinguishedName.
+    if (holder.id() == entry.id()) {
+      return null;
+    }
+    List<AttributeState> names =
+        holder.state().attributes().stream()
+            .filter(held -> Catalog.followsNames(holder.schema().attr(held.name()).type()))
+            .toList();
+    boolean isList = names.stream().mapToInt(held -> held.values().size()).sum() > 1;
+    long version = names.stream().mapToLong(AttributeState::version).max().orElse(0);
+    return (isList ? pastOfList(holder) : new HolderPast()).use(holder, entry.id(), version);
+  }
+
+  private static Filter names(Attr attr, Entry entry) {
+    byte[] name = entry.dnBytes();
+    return new Filter.Equal(attr, name, attr.type().normalize(name), entry.dn());
+  }
+
+  private static Event asMembership(Entry entry, Event use) {
+    return new Event(
+        entry.id(),
+        use.stamp(),
+        use.author(),
+        use.server(),
+        Event.Kind.MEMBERSHIP,
+        null,
+        null,
+        List.of());
+  }
+
+  private void forEach(Filter filter, Consumer<Entry> visitor) {
+    Entry base = Objects.requireNonNull(directory.get(EntryId.BASE));
+    Cursor listing = directory.search(base, Scope.SUBTREE, filter, Access.ALL);
+    while (!listing.done()) {
+      if (listing.next() instanceof Entry holder) {
+        visitor.accept(holder);
+      }
+    }
+  }
+
+  /** A list's history is read once for all its values, and again only for a newer one. */
+  private HolderPast pastOfList(Entry holder) {
+    return lists.computeIfAbsent(holder.id(), _ -> new HolderPast());
+  }
+
+  private final class HolderPast {
+    /** By the normal form of a memberUid, or the ID of the entry that a value names. */
+    private final Map<Object, Event> byOthers = new HashMap<>();
+
+    private long newestVersion = -1;
+
+    synchronized @Nullable Event use(Entry holder, Object key, long version) {
+      if (version > newestVersion) {
+        history.catchUp();
+        EventText text = new EventText(directory);
+        var _ =
+            history.forEach(
+                new Query(holder.id(), null, undone.sinceMillis(), Long.MAX_VALUE, ""),
+                event -> note(event, text));
+      }
+      return byOthers.get(key);
+    }
+
+    private void note(Event event, EventText text) {
+      newestVersion = Math.max(newestVersion, event.stamp().version());
+      if (EntryPast.isUndone(event, undone)) {
+        return;
+      }
+      for (ValueChange change : event.values()) {
+        AttributeType type = directory.schema().attr(change.attribute()).type();
+        if (type.equals(Types.MEMBER_UID) || Catalog.followsNames(type)) {
+          for (byte[] value : change.after()) {
+            byOthers.merge(
+                type.equals(Types.MEMBER_UID)
+                    ? ValueList.normal(MEMBER_UID, value)
+                    : text.entryIn(type, value),
+                event,
+                (one, other) -> one.stamp().beats(other.stamp()) ? one : other);
+          }
+        }
+      }
+    }
+  }
+}

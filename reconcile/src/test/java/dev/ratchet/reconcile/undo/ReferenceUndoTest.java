@@ -1,0 +1,132 @@
+package dev.ratchet.reconcile.undo;
+
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.schema.Rdn;
+import java.util.Map;
+import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.directory.write.fixture.WritableStore.delete;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An undo and the values that name entries, such as managers and owners. */
+class ReferenceUndoTest extends UndoFixture {
+  private static final String BOSS = "uid=boss,o=h";
+
+  private static String edit(String dn, String kind, String attribute, String value) {
+    return modify(dn, "%1$s: %2$s|%2$s: %3$s".formatted(kind, attribute, value));
+  }
+
+  private static String again(String dn, String attribute, String value) {
+    return modify(
+        dn, "delete: %1$s|%1$s: %2$s|-|add: %1$s|%1$s: %2$s".formatted(attribute, value));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"again", "replace", "twice", "again-and-more", "again-and-gone"})
+  void aManagerThatWasOlderThanItsEntryOutlivesBeingWrittenAgain(String how) {
+    as(admin, edit(ANN, "replace", "manager", BOSS), person(BOSS));
+    begin();
+    switch (how) {
+      case "replace" -> as(job, edit(ANN, "replace", "manager", BOSS));
+      case "twice" ->
+          as(job, edit(ANN, "delete", "manager", BOSS), edit(ANN, "add", "manager", BOSS));
+      case "again-and-more" -> as(job, again(ANN, "manager", BOSS), edit(ANN, "add", "manager", BOB));
+      case "again-and-gone" -> as(job, again(ANN, "manager", BOSS), delete(BOSS));
+      default -> as(job, again(ANN, "manager", BOSS));
+    }
+    assertThat(undo()).allMatch(line -> line.startsWith("UNDONE"));
+    assertThat(east.values(ANN, "manager")).containsExactly(BOSS);
+    assertThat(undo()).isEmpty();
+  }
+
+  @Test
+  void aManagerThatAnotherSiteHadRemovedInAnotherFormGoes() {
+    as(admin, person(BOSS));
+    asAdminInWest(edit(ANN, "add", "manager", BOSS));
+    as(admin, edit(ANN, "add", "manager", BOSS), edit(ANN, "delete", "manager", BOSS));
+    exchange();
+    assertThat(east.values(ANN, "manager")).isEmpty();
+    begin();
+    as(job, edit(ANN, "add", "manager", BOSS));
+    undo();
+    assertThat(east.values(ANN, "manager")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"owner", "member"})
+  void aValueThatTheJobMadeCountGoesAndIsListed(String attribute) {
+    as(admin, edit(NURSES, "add", attribute, BOSS), person(BOSS));
+    begin();
+    as(job, again(NURSES, attribute, BOSS));
+    assertThat(undo()).anyMatch(line -> line.contains("left out 1 of " + attribute));
+    assertThat(east.values(NURSES, attribute)).doesNotContain(BOSS);
+  }
+
+  @Test
+  void aUrlThatWasOlderThanItsBaseOutlivesBeingWrittenAgain() {
+    String group = "cn=all,o=h";
+    String url = "ldap:///" + BOSS + "??one";
+    as(admin, "dn: " + group + "|objectClass: groupOfURLs|memberURL: " + url, person(BOSS));
+    begin();
+    as(job, again(group, "memberURL", url));
+    undo();
+    assertThat(east.values(group, "memberURL")).containsExactly(url);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manager", "owner", "seeAlso"})
+  void anAddedEntryStaysIfSomeoneElseHasNamedIt(String attribute) {
+    String holder = attribute.equals("owner") ? NURSES : ANN;
+    as(job, person(BOSS), person("uid=eve,o=h"));
+    as(admin, edit(holder, "add", attribute, BOSS));
+    as(job, edit(holder, "add", attribute, "uid=eve,o=h"), again(holder, attribute, BOSS));
+    assertThat(undo())
+        .anyMatch(line -> line.startsWith("LEFT " + BOSS + ": kept the entry"))
+        .contains("UNDONE " + BOSS + ": voided userPassword", "UNDONE uid=eve,o=h: deleted");
+    assertThat(east.values(holder, attribute)).containsExactly(BOSS);
+    assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
+  }
+
+  @Test
+  void anAddedEntryStaysIfANewEntryNamesIt() {
+    as(job, person(BOSS));
+    as(admin, person("uid=eve,o=h") + "|manager: " + BOSS);
+    undo();
+    assertThat(east.values("uid=eve,o=h", "manager")).containsExactly(BOSS);
+  }
+
+  @Test
+  void anAddedEntryStaysIfItIsNamedBetweenThePlanAndItsStep() {
+    as(job, person(BOSS), person("uid=below," + BOSS));
+    beforeWrite =
+        () -> {
+          beforeWrite = () -> {};
+          as(admin, edit(ANN, "add", "manager", BOSS));
+        };
+    assertThat(run(false, false)).anyMatch(line -> line.contains(BOSS + ": not deleted"));
+    assertThat(east.values(ANN, "manager")).containsExactly(BOSS);
+  }
+
+  @Test
+  void anUndeletedEntryGoesThoughItWasNamedBeforeItsDelete() {
+    as(admin, person(BOSS), edit(ANN, "add", "manager", BOSS));
+    long id = east.entry(BOSS).id();
+    as(admin, delete(BOSS));
+    passOnBoth(1000);
+    assertThat(
+            security
+                .write(job, new ParsedWrite.Undelete(east.entry("o=h").dn().child(Rdn.of("uid=boss")), id, Map.of(), true), WriteOptions.NONE)
+                .join()
+                .saved())
+        .isTrue();
+    assertThat(undo()).containsExactly("UNDONE " + BOSS + ": deleted");
+  }
+}
