@@ -94,6 +94,20 @@ class PasswordStateTest extends TwoServers {
   }
 
   @Test
+  void oneRequestSetsOnlyOnePasswordUnderAMinimumAge() {
+    server.save(policy("pwdMinAge: 3600|pwdInHistory: 2"));
+    Caller bob = server.signIn(BOB);
+    String replace = "replace: userPassword|userPassword: one";
+    assertThat(
+            Stream.of(
+                    replace + "|userPassword: two|userPassword: three",
+                    replace + "|-|replace: userPassword|userPassword: two",
+                    replace)
+                .map(step -> server.code(bob, modify(BOB, step))))
+        .containsExactly(19, 19, 0);
+  }
+
+  @Test
   void aSecondPasswordFromTheHelpDeskForcesAChange() {
     server.save(policy("pwdMustChange: TRUE"), role("desk", "help-desk", CAT));
     assertThat(server.code(server.signIn(CAT), modify(BOB, add("known to the desk")))).isZero();

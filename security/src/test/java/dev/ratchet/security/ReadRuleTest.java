@@ -57,6 +57,16 @@ class ReadRuleTest {
   }
 
   @Test
+  void theStructuralClassIsHiddenWithTheClasses() {
+    server.save(rule("hide", "ratchetAttribute: objectClass|member: " + NURSES));
+    assertThat(
+            Stream.of(ann, cat)
+                .map(server.security::readAccess)
+                .map(access -> access.attribute(server.entry(BOB), Types.STRUCTURAL_OBJECT_CLASS)))
+        .containsExactly(true, false);
+  }
+
+  @Test
   void anAttributeIsHiddenUntilSomeRuleAdmitsTheCaller() {
     server.save(rule("hide", "ratchetAttribute: rfc822Mailbox|ratchetAttribute: name"));
     assertThat(shown(cat, BOB)).containsExactly("uid");

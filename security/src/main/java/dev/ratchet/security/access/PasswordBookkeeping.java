@@ -42,6 +42,10 @@ record PasswordBookkeeping(
     if (self && sets && ages.tooYoung(policy, now)) {
       throw Refusal.of(ResultCode.CONSTRAINT_VIOLATION, TOO_YOUNG);
     }
+    // Each enters the history, so several at once would push the old one out without a wait.
+    if (self && policy.minAgeMillis() > 0 && PasswordWrites.valuesSet(given).size() > 1) {
+      throw Refusal.of(ResultCode.CONSTRAINT_VIOLATION, "you may set only one password at a time");
+    }
     List<Mod> extra = new ArrayList<>(ages.after(effect.kept(), effect.fresh(), now));
     if ((sets && forcesChange) || (Account.mustChangePassword(current) && !effect.renews())) {
       extra.add(Mod.replace(Types.PWD_RESET, "TRUE"));

@@ -158,10 +158,7 @@ public final class ReadRules {
     }
     Ruling deepest = ruling(type, entry, rights);
     // A view that no rule names is hidden with the attributes that it is made from.
-    if (!deepest.decides()
-        && type.view() instanceof View view
-        && !onAttribute.isEmpty()
-        && !view.sources().allMatch(source -> showAttribute(entry, source, rights))) {
+    if (!deepest.decides() && !onAttribute.isEmpty() && hidesASource(entry, type, rights)) {
       return false;
     }
     return deepest.decides()
@@ -169,6 +166,13 @@ public final class ReadRules {
         : !rights.caller().isAnonymous()
             || type.equals(Types.OBJECT_CLASS)
             || ruling(onEntries, entry, rights).shown;
+  }
+
+  private boolean hidesASource(Entry entry, AttributeType type, Rights rights) {
+    return type.view() instanceof View view
+        ? !view.sources().allMatch(source -> showAttribute(entry, source, rights))
+        : type.equals(Types.STRUCTURAL_OBJECT_CLASS)
+            && !showAttribute(entry, Types.OBJECT_CLASS, rights);
   }
 
   /** Whether a subtree that is open to the caller lies below the name, which so is no secret. */
