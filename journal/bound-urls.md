@@ -11,7 +11,7 @@ A `memberURL` was text, so a rename emptied its group. A group that denies acces
 | **Store each name's bound form after the text** | Chosen (`BoundUrls`). It covers the base, and the filter's terms on attributes that hold DNs. |
 
 A URL shows the present names, and the group's members come from exactly what it shows. A part in which no name has changed stays as it was written.
-So exports need nothing more. `undo` and `recover` read the bound forms, and the feed sends a group again if an entry that it names has moved.
+So exports need nothing more. `undo` and `recover` read the bound forms, and the feed sends a group again if an entry that it names has moved. After the delete of an entry that was ever renamed, it sends every dynamic group.
 
 A DN value ends with its entry. A name in a URL passes to the next holder instead, since a unit that is deleted and loaded again would leave the group empty for good.
 

@@ -188,7 +188,7 @@ public final class NameResolver {
     while (entry(trail.at) == null && trail.takeNameOfDeleted()) {
       trail.follow();
     }
-    return entry(trail.at) instanceof Entry reached ? trail.nameBelow(reached) : null;
+    return entry(trail.at) instanceof Entry reached ? trail.spelledBelow(reached) : null;
   }
 
   /** The entry that a value has come to stand for, live or deleted, or {@link EntryId#NONE}. */

@@ -91,6 +91,14 @@ public final class ChangedEntries {
   private int tombstonesLeft;
   private boolean unknown;
 
+  /**
+   * A URL keeps the last name of a deleted entry, which the copy may never have had. Nothing says
+   * which URLs named that entry, so all {@link #dynamicGroups} are listed.
+   */
+  private boolean urlsInDoubt;
+
+  private @Nullable Cursor dynamicGroups;
+
   public ChangedEntries(Directory directory, Content content, Baseline baseline) {
     this.directory = directory;
     this.content = content;
@@ -98,7 +106,7 @@ public final class ChangedEntries {
     byte[] usn = Long.toString(directory.clientUsn(baseline.sinceUsn())).getBytes(UTF_8);
     Filter changed =
         new Filter.Range(Types.USN_CHANGED.attr(), true, Types.USN_CHANGED.normalize(usn));
-    Entry base = Objects.requireNonNull(directory.get(EntryId.BASE));
+    Entry base = base();
     cursor =
         directory.published().renamedUsn() < baseline.sinceUsn()
             ? directory.search(base, Scope.SUBTREE, changed, Access.ALL)
@@ -117,6 +125,10 @@ public final class ChangedEntries {
         gone.put(uuid, 0);
       }
     }
+  }
+
+  private Entry base() {
+    return Objects.requireNonNull(directory.get(EntryId.BASE));
   }
 
   /** Does a little work, and returns whether any is left. */
@@ -143,6 +155,14 @@ public final class ChangedEntries {
       tombstonesLeft = tombstones.length;
     } else if (tombstonesLeft > 0) {
       noteIfDeleted(tombstones[--tombstonesLeft]);
+    } else if (urlsInDoubt) {
+      urlsInDoubt = false;
+      dynamicGroups =
+          directory.search(base(), Scope.SUBTREE, DynamicGroup.any(directory.schema()), Access.ALL);
+    } else if (dynamicGroups instanceof Cursor groups && !groups.done()) {
+      if (groups.next() instanceof Entry group && group.hasUrls()) {
+        list(group, false);
+      }
     } else {
       unknown |= Purges.lastUsn(directory.published().store().database()) >= baseline.sinceUsn();
       return false;
@@ -185,7 +205,8 @@ public final class ChangedEntries {
     return (long) BYTES_EACH
             * (present.size() + gone.size() + moved.size() + depthsOfParents.size())
         + (tombstones == null ? 0 : (long) Long.BYTES * tombstones.length)
-        + (cursor == null ? 0 : cursor.heldBytes());
+        + (cursor == null ? 0 : cursor.heldBytes())
+        + (dynamicGroups == null ? 0 : dynamicGroups.heldBytes());
   }
 
   /** Rules are groups too. */
@@ -236,6 +257,7 @@ public final class ChangedEntries {
     // A delete of format 1 keeps no entryUUID.
     unknown |= !state.whole() || (content.dependencies.onGroups() && state.isGroup());
     if (state.name() instanceof Name name) {
+      urlsInDoubt |= FormerNames.wasEverRenamed(state);
       noteParent(name.parent(), FormerNames.wasEverRenamed(state));
     }
     if (Tombstone.of(directory, id) instanceof Tombstone kept

@@ -225,6 +225,23 @@ class FeedTest {
   }
 
   @Test
+  void soItDoesIfTheRenamedEntryIsGoneBeforeTheNextVisit() throws Exception {
+    String group = "cn=ward," + BASE;
+    admin.add(
+        "dn: " + group,
+        "objectClass: groupOfURLs",
+        "memberURL: ldap:///ou=left," + BASE + "??sub?(sn=*)");
+    Copy copy = new Copy(admin, group, "(&)", "memberURL");
+    copy.visit();
+    admin.modifyDN("ou=left," + BASE, "ou=closed", true);
+    admin.delete("ou=closed," + BASE);
+    assertThat(copy.visit()).isEqualTo(1);
+    admin.add("dn: ou=CLOSED," + BASE, "objectClass: organizationalUnit");
+    assertThat(copy.visit()).isZero();
+    assertThat(copy.names.values()).singleElement().asString().contains("///ou=closed,");
+  }
+
+  @Test
   void aMembershipThatEndsLeavesTheCopy() throws Exception {
     Copy copy = new Copy(admin, EVERYONE, "(&)", "member");
     copy.visit();
