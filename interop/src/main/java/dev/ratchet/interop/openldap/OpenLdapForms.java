@@ -7,6 +7,7 @@ import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.MatchingRule;
 import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
@@ -25,8 +26,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +55,15 @@ public final class OpenLdapForms {
 
   /** OpenLDAP has attributes of its own for these. */
   private static final Set<Bar> TIMED = Set.of(Bar.LOCKED_OUT, Bar.NOT_STARTED, Bar.ENDED);
+
+  private static final Set<MatchingRule> IGNORING_CASE =
+      Set.of(
+          MatchingRule.CASE_IGNORE,
+          MatchingRule.CASE_IGNORE_LIST,
+          MatchingRule.DN,
+          MatchingRule.UNIQUE_MEMBER);
+
+  private static final Pattern BEFORE_A_MARK = Pattern.compile("[\\p{L}\\p{Nl}](?=\\p{M})");
 
   private OpenLdapForms() {}
 
@@ -238,7 +251,28 @@ public final class OpenLdapForms {
       }
       Set<ByteBuffer> seen = new HashSet<>();
       values.removeIf(value -> !seen.add(schema.identity(type, value)));
+      if (IGNORING_CASE.contains(type.rule())
+          && values.stream().anyMatch(value -> foldedFirst(value) != null)) {
+        seen.clear();
+        values.removeIf(value ->
+            !seen.add(
+                schema.identity(type, Objects.requireNonNullElse(foldedFirst(value), value))));
+      }
     }
     return type.singleValued() ? values.subList(0, 1) : values;
+  }
+
+  /**
+   * OpenLDAP folds case before it joins a letter and its marks, and Ratchet after. That differs for
+   * letters such as ǰ, whose capital has no joined form. Null if the value has no mark.
+   */
+  private static byte @Nullable [] foldedFirst(byte[] value) {
+    Matcher marked = BEFORE_A_MARK.matcher(new String(value, UTF_8));
+    return marked.find()
+        ? marked
+            .replaceAll(
+                letter -> Character.toString(Character.toLowerCase(letter.group().codePointAt(0))))
+            .getBytes(UTF_8)
+        : null;
   }
 }

@@ -44,6 +44,17 @@ class OpenLdapFormsTest {
       photo: x
       seeAlso: unknown=x
 
+      dn: cn=two cases,%1$s
+      objectClass: person
+      sn: Ha\u01F0i
+      sn: HAJ\u030CI
+      description: I\u0307
+      description: i\u0307
+      description: \u0390
+      description: \u03AA\u0301
+      seeAlso: cn=\u01F0,%1$s
+      seeAlso: cn=J\u030C,%1$s
+
       dn: cn=barred,%1$s
       objectClass: person
       sn: barred
@@ -232,6 +243,7 @@ class OpenLdapFormsTest {
                   "cn=odd postalAddress: 1\\5C2 Elm Street$Fernwood",
                   "cn=odd nisNetgroupTriple: (host,ann,)",
                   "cn=odd facsimileTelephoneNumber: 123",
+                  "cn=two cases cn: two cases",
                   "cn=barred sn: barred",
                   "cn=for ever sn: for ever",
                   "cn=not yet sn: not yet",
