@@ -12,6 +12,7 @@ import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.unboundidds.OneTimePassword;
 import dev.ratchet.directory.request.ParsedWrite;
@@ -333,6 +334,22 @@ class StrongSignInTest extends TwoServers {
     }
     server.save(set(own, "ratchetMaxIdle", "0"), set(own, "ratchetMaxIdle", "600"));
     assertThat(server.signsIn(idle, "pw")).isTrue();
+  }
+
+  @Test
+  void anIdleLimitThatIsSetUnderAnAssertionCountsFromThen() throws Exception {
+    String busy = "uid=busy,o=h";
+    String idle = "uid=idle,o=h";
+    server.save(person(busy), person(idle), policy("pwdMinLength: 1"));
+    pass(5_000_000);
+    WriteOptions unset =
+        new WriteOptions(Filter.create("(!(ratchetMaxIdle=*))"), false, false, false, false);
+    assertThat(server.start(set(Policies.GENERAL, "ratchetMaxIdle", "1000"), unset).join().saved())
+        .isTrue();
+    pass(900_000);
+    assertThat(server.signsIn(busy, "pw")).isTrue();
+    pass(200_000);
+    assertThat(server.signsIn(idle, "pw")).isFalse();
   }
 
   @Test

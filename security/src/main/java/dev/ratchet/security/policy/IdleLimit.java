@@ -2,6 +2,7 @@ package dev.ratchet.security.policy;
 
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
+import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Times;
@@ -33,10 +34,17 @@ final class IdleLimit {
     if (!isOn(policy)) {
       return Times.NEVER;
     }
-    long first = Math.min(policy.version(LIMIT.name()), generalSince);
+    long first = Math.min(writtenAt(policy), generalSince);
     return policy.first(Types.IDLE_SINCE.attr()) instanceof byte[] kept
         ? Times.millis(kept, first)
         : first;
+  }
+
+  /** A conditional write keeps the version that it read, and only its stamp has the time. */
+  private static long writtenAt(Entry policy) {
+    return policy.row().attribute(LIMIT.name()) instanceof AttributeState.Whole whole
+        ? Math.max(whole.version(), whole.stamp().timeMillis())
+        : policy.version(LIMIT.name());
   }
 
   /** A modify, with what keeps that time. A limit of 0 had turned the recording off. */
