@@ -98,12 +98,18 @@ public final class WholeRestore {
     disk.saveIdentity(Identity.founding());
   }
 
+  /**
+   * Each restore of one backup adds to those pools, and dozens must not leave it without numbers.
+   */
+  public static boolean canSkip(long poolsKnownFromElsewhere, int poolCount) {
+    return poolsKnownFromElsewhere <= poolCount / 2;
+  }
+
   private static List<Integer> toSkip(Claims backup, BitSet used, int poolCount) {
     List<PoolRange> ranges = PoolRange.all(poolCount);
     BitSet known = backup.takenAndNext(0, ranges);
     BitSet skipped = backup.takenAndNext(SKIPPED_POOLS, ranges);
-    // Each restore of one backup adds to those, and dozens must not leave it without numbers.
-    if (used.stream().filter(pool -> !known.get(pool)).count() <= poolCount / 2) {
+    if (canSkip(used.stream().filter(pool -> !known.get(pool)).count(), poolCount)) {
       skipped.or(used);
     }
     skipped.andNot(known);

@@ -3,6 +3,7 @@ package dev.ratchet.server.setup;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.platform.PrivateFiles;
+import dev.ratchet.replication.identity.WholeRestore;
 import dev.ratchet.replication.ledger.Claims;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.PoolRange;
@@ -67,11 +68,29 @@ public final class UsedPools {
     return Optional.of(claims.takenAndNext(2 * Claims.WINDOW_POOLS, RANGES));
   }
 
-  /** A host that supplies the credentials read-only keeps none. */
+  /**
+   * Adds to the note, which may have the pools of a history that this disk never knew. A host that
+   * supplies the credentials read-only keeps none.
+   */
   public void write(BitSet pools) throws IOException {
     if (Files.isWritable(credentials)) {
-      PrivateFiles.replace(file, head + Base64.getEncoder().encodeToString(pools.toByteArray()));
+      BitSet all = notedBesides(pools);
+      all.or(pools);
+      PrivateFiles.replace(file, head + Base64.getEncoder().encodeToString(all.toByteArray()));
     }
     noted = pools;
+  }
+
+  /** A note that no restore could use any more begins again. */
+  private BitSet notedBesides(BitSet pools) {
+    try {
+      BitSet others = read();
+      others.andNot(pools);
+      return WholeRestore.canSkip(others.cardinality(), Tuning.DEFAULT.poolCount())
+          ? others
+          : new BitSet();
+    } catch (IOException damaged) {
+      return new BitSet();
+    }
   }
 }
