@@ -4,9 +4,9 @@ import static dev.ratchet.system.Cluster.eventually;
 import static dev.ratchet.system.Programs.ratchet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,26 +19,32 @@ class OwedRotationTest {
   private static final String ALARM = "the removed credentials still work";
 
   @Test
-  void aRemovalThatIsEndedHalfWayRaisesAnAlarmAndCanBeRunAgain() throws IOException {
+  void aRemovalThatIsEndedHalfWayRaisesAnAlarmAndCanBeRunAgain() throws Exception {
     try (Cluster cluster = Cluster.up()) {
       cluster.lab("stop", "s2").ok();
       Path lab = cluster.lab().directory();
       Path secret = lab.resolve("credentials/cluster-secret.pem");
-      ClusterSecret old = Credentials.load(secret.getParent()).inUse();
-      String killedAtFirstLine =
-          "sh -c 'echo $$; exec \"$@\"' - \"$0\" remove s2 --lab \"$1\" 2>&1"
-              + " | { read -r pid; read -r line; kill -9 $pid; echo \"$line\"; }";
-      Path program = Programs.ROOT.resolve("ratchet");
-      eventually(() ->
-          assertThat(Programs.run("sh", "-c", killedAtFirstLine, program, lab).ok())
-              .contains("declared gone"));
+      String old = Files.readString(secret);
+      // Its output is a full pipe, so it stands still at its first line: after the removal.
+      String stuckAtFirstLine =
+          "dd if=/dev/zero of=/dev/stdout bs=4096 oflag=nonblock 2>/dev/null;"
+              + " while \"$0\" remove s2 --lab \"$1\" --timeout 600; [ $? = 1 ]; do sleep 1; done";
+      String program = Programs.ROOT.resolve("ratchet").toString();
+      Process removal =
+          new ProcessBuilder("sh", "-c", stuckAtFirstLine, program, lab.toString())
+              .redirectError(Redirect.DISCARD)
+              .start();
+      try {
+        eventually(() -> cluster.ratchet("status", "--check").failsWith(ALARM));
+        removal.descendants().forEach(ProcessHandle::destroyForcibly);
+        removal.waitFor();
+      } finally {
+        removal.descendants().forEach(ProcessHandle::destroyForcibly);
+        removal.destroyForcibly();
+      }
 
-      eventually(() -> {
-        // The signal may come only after the last step.
-        if (Credentials.load(secret.getParent()).secrets().contains(old)) {
-          cluster.ratchet("status", "--check").failsWith(ALARM);
-        }
-      });
+      assertThat(secret).hasContent(old);
+      eventually(() -> cluster.ratchet("status", "--check").failsWith(ALARM));
       cluster.ratchet("remove", "s9").failsWith("no server");
       eventually(() -> cluster.ratchet("remove", "s2").ok());
       assertThat(Credentials.load(secret.getParent()).rotating()).isFalse();
