@@ -6,12 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPConnectionPool;
 import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.admin.api.Messages.Note;
+import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.lab.LabServer;
+import dev.ratchet.peer.trust.Keyring;
+import dev.ratchet.server.setup.Credentials;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,6 +127,47 @@ final class MaintainTest {
       cluster
           .ratchet("status", "--safe-to-revert", keepers.getFirst(), "--wait", 0)
           .failsWith("no other server that keeps the history");
+    }
+  }
+
+  @Test
+  void aRunThatHasWaitedForAnotherLeavesDrainedWhatThatOneLeft() throws Exception {
+    try (Cluster cluster = Cluster.up()) {
+      cluster.ratchet("status", "--check", "--wait", 90).ok();
+      Keyring keyring = Credentials.load(cluster.lab().directory().resolve("credentials"));
+      AdminClient client = new AdminClient(() -> keyring, Cluster.PATIENCE);
+      String url = cluster.lab().server("s1").consoleUrl();
+      Callable<Note> claim = () -> client.post(url, "maintenance?run=first", "", Note.class);
+      Path said = scratch.resolve("said");
+      Path ran = scratch.resolve("ran");
+      FutureTask<Outcome> second =
+          new FutureTask<>(() ->
+              Programs.run(
+                  "sh",
+                  "-c",
+                  "\"$0\" maintain s0 --lab \"$1\" --progress \"$2.progress\" --notice 0 --run \"$3\" 2>\"$2\"",
+                  Programs.ROOT.resolve("ratchet"),
+                  cluster.lab().directory(),
+                  said,
+                  "touch " + ran));
+      try (ScheduledExecutorService first = Executors.newSingleThreadScheduledExecutor()) {
+        assertThat(claim.call().message()).isEqualTo("first");
+        var _ =
+            first.scheduleWithFixedDelay(
+                () -> new FutureTask<>(claim).run(), 1, 1, TimeUnit.SECONDS);
+        new Thread(second).start();
+        eventually(() -> assertThat(said).content().contains("Waiting for another run"));
+        eventually(() -> cluster.ratchet("drain", "s0", "--notice", 0).ok());
+      }
+      int before = Files.readString(said).length();
+      client.post(url, "maintenance/end?run=first", "", Note.class);
+
+      eventually(
+          () -> assertThat(Files.readString(said).substring(before)).contains("Waiting for s0"));
+      assertThat(ran).doesNotExist();
+      eventually(() -> cluster.ratchet("drain", "--end").ok());
+      second.get().ok();
+      assertThat(ran).exists();
     }
   }
 

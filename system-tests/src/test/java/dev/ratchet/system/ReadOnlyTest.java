@@ -121,6 +121,9 @@ class ReadOnlyTest {
         .ratchet(
             "maintain", "r2", "--run", "false", "--notice", 0, "--progress", scratch.resolve("q"))
         .failsWith("drain --end");
+    cluster
+        .ratchet("maintain", "r2", "--run", "true", "--wait", 1, "--progress", scratch.resolve("r"))
+        .failsWith("not healthy", "r2");
     assertThat(cluster.ratchet("drain", "--end").ok()).contains("Serving again: r2");
 
     cluster.lab().partition(List.of(List.of("r2")));

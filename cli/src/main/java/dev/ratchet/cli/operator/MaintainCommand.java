@@ -14,7 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -99,39 +102,75 @@ public final class MaintainCommand implements Callable<Integer> {
       printWaves(cluster, chosen, HistoryKeepers.of(connection.client(), cluster));
       return 0;
     }
-    if (!resume) {
-      MaintenanceProgress.requireNone(progressFile);
-      troubled(cluster, excused)
-          .forEach(report ->
-              System.err.println(
-                  Wording.safe("Waiting for " + report.server().name() + " to be healthy.")));
-      requireNoTrouble(
-          connection.surveyUntil(now -> troubled(now, excused).isEmpty(), patience()), excused);
-    }
     String run = ClusterOptions.hostName() + ":" + progressFile.toAbsolutePath().normalize();
-    MaintenanceProgress progress = MaintenanceProgress.open(progressFile, command, resume);
-    try (progress;
-        var lock = new MaintenanceLock(connection.client(), cluster, run, patience())) {
-      // First, since a read-only server must know the format that an upgrade ends in.
-      for (List<ReadOnlyReport> wave : readOnly) {
-        lock.hold();
-        walk(waves, wave, progress);
+    try (var lock = MaintenanceLock.on(connection.client(), cluster, run, patience())) {
+      if (!resume) {
+        MaintenanceProgress.requireNone(progressFile);
+        awaitTurn(connection, cluster, now -> unready(now, excused, readOnly), lock);
       }
-      walk(connection, chosen, excused, progress, lock);
-      progress.end();
-    } catch (MaintenanceLock.Taken e) {
-      throw e;
-    } catch (IOException e) {
-      throw new IOException(
-          e.getMessage()
-              + ". Put that right, and run this again with --resume. To let the drained servers serve meanwhile: ratchet drain --end",
-          e);
+      MaintenanceProgress progress = MaintenanceProgress.open(progressFile, command, resume);
+      try (progress) {
+        // First, since a read-only server must know the format that an upgrade ends in.
+        for (List<ReadOnlyReport> wave : readOnly) {
+          lock.hold();
+          walk(waves, wave, progress);
+        }
+        walk(connection, chosen, excused, progress, lock);
+        progress.end();
+      } catch (MaintenanceLock.Taken e) {
+        throw new IOException(e.getMessage() + ". After it, run this again with --resume", e);
+      } catch (IOException e) {
+        throw new IOException(
+            e.getMessage()
+                + ". Put that right, and run this again with --resume. To let the drained servers serve meanwhile: ratchet drain --end",
+            e);
+      }
     }
     System.out.printf(
         "Done: %d of %d servers, and all are back.%n",
         chosen.size() + readOnly.stream().mapToInt(List::size).sum(),
         cluster.servers().size() + cluster.readOnly().size());
     return 0;
+  }
+
+  /**
+   * A new run begins only if the cluster is healthy while it has the claims, since the run before
+   * it may have failed and left a wave drained. It waits without them, for that run may be resumed.
+   */
+  private void awaitTurn(
+      ClusterOptions.Connection connection,
+      ClusterReport first,
+      Function<ClusterReport, List<String>> unready,
+      MaintenanceLock lock)
+      throws IOException, InterruptedException {
+    ClusterReport cluster = first;
+    do {
+      lock.release();
+      unready
+          .apply(cluster)
+          .forEach(
+              name -> System.err.println(Wording.safe("Waiting for " + name + " to be healthy.")));
+      cluster = connection.surveyUntil(now -> unready.apply(now).isEmpty(), patience());
+      requireNone(unready.apply(cluster), cluster);
+      lock.hold();
+      cluster = connection.surveyUntil(_ -> true, patience());
+    } while (!unready.apply(cluster).isEmpty());
+  }
+
+  /** The full servers that are not healthy, and those of these read-only ones that are drained. */
+  private static List<String> unready(
+      ClusterReport cluster, List<String> excused, List<List<ReadOnlyReport>> readOnly) {
+    Set<String> chosen =
+        readOnly.stream()
+            .flatMap(List::stream)
+            .map(report -> report.server().address())
+            .collect(Collectors.toSet());
+    return Stream.concat(
+            Drainer.names(troubled(cluster, excused)).stream(),
+            cluster.readOnly().stream()
+                .filter(report -> report.drained() && chosen.contains(report.server().address()))
+                .map(report -> report.server().name()))
+        .toList();
   }
 
   private List<ReadOnlyReport> chosenReadOnly(ClusterReport cluster) throws IOException {
@@ -251,7 +290,7 @@ public final class MaintainCommand implements Callable<Integer> {
       Duration left = Duration.ofNanos(deadline - System.nanoTime());
       ClusterReport cluster = drainer.connection().surveyUntil(_ -> true, left);
       if (troubled(cluster, excused).isEmpty() || left.isNegative()) {
-        requireNoTrouble(cluster, excused);
+        requireNone(Drainer.names(troubled(cluster, excused)), cluster);
         return cluster;
       }
       var _ = drainer.end(among(cluster, away));
@@ -259,9 +298,7 @@ public final class MaintainCommand implements Callable<Integer> {
     }
   }
 
-  private static void requireNoTrouble(ClusterReport cluster, List<String> excused)
-      throws IOException {
-    List<String> names = Drainer.names(troubled(cluster, excused));
+  private static void requireNone(List<String> names, ClusterReport cluster) throws IOException {
     if (!names.isEmpty()) {
       cluster.attention().forEach(finding -> System.err.println(Wording.safe(finding.text())));
       throw new IOException("the cluster is not healthy; look at " + Wording.some(names));

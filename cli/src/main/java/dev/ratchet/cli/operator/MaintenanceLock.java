@@ -9,6 +9,8 @@ import dev.ratchet.admin.client.AllAtOnce;
 import dev.ratchet.platform.Wording;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,36 +20,54 @@ import java.util.concurrent.ThreadLocalRandom;
  * server that answers, and goes on telling them that it lives.
  */
 final class MaintenanceLock implements AutoCloseable {
+  static final String TAKE = "maintenance";
+  static final String GIVE_BACK = "maintenance/end";
+
   private static final Duration RENEWAL = Duration.ofSeconds(3);
 
-  private final AdminClient client;
-  private final List<Member> servers;
+  private final Servers servers;
   private final String run;
   private final Duration patience;
-  private final Thread renewer = Thread.ofPlatform().daemon().unstarted(this::renew);
-  private boolean closed;
+  private final Thread renewer = Thread.ofPlatform().daemon().unstarted(this::keepRenewing);
+
+  /** Whether it has had every claim, and has not given way since. */
+  private boolean holds;
+
+  interface Servers {
+    /** Sends {@link #TAKE} or {@link #GIVE_BACK} to all, and returns each answer's holder. */
+    List<String> tell(String path) throws IOException;
+  }
 
   /** Any server that is drained then belongs to the other run. */
   static final class Taken extends IOException {
     private static final long serialVersionUID = 1;
 
     private Taken(String other) {
-      super(
-          "another run is still going: "
-              + Wording.safe(other)
-              + ". After it, run this again with --resume");
+      super("another run is still going: " + Wording.safe(other));
     }
   }
 
-  MaintenanceLock(AdminClient client, ClusterReport cluster, String run, Duration patience) {
-    this.client = client;
+  MaintenanceLock(Servers servers, String run, Duration patience) {
+    this.servers = servers;
     this.run = run;
     this.patience = patience;
-    servers =
+  }
+
+  static MaintenanceLock on(
+      AdminClient client, ClusterReport cluster, String run, Duration patience) {
+    List<Member> answering =
         cluster.servers().stream()
             .filter(ServerReport::answered)
             .map(ServerReport::server)
             .toList();
+    String query = "?run=" + AdminClient.encode(run);
+    return new MaintenanceLock(
+        path ->
+            AllAtOnce.map(answering, server -> tell(client, server, path + query)).stream()
+                .flatMap(Optional::stream)
+                .toList(),
+        run,
+        patience);
   }
 
   /**
@@ -56,13 +76,8 @@ final class MaintenanceLock implements AutoCloseable {
    */
   void hold() throws IOException, InterruptedException {
     long deadline = System.nanoTime() + patience.toNanos();
-    for (boolean told = false;
-        tell("maintenance").orElse(null) instanceof String other;
-        told = true) {
-      if (!renewer.isAlive()) {
-        var _ = tell("maintenance/end");
-      }
-      if (System.nanoTime() - deadline > 0) {
+    for (boolean told = false; claim().orElse(null) instanceof String other; told = true) {
+      if (System.nanoTime() - deadline >= 0) {
         throw new Taken(other);
       } else if (!told) {
         System.err.println("Waiting for another run: " + Wording.safe(other));
@@ -74,39 +89,62 @@ final class MaintenanceLock implements AutoCloseable {
     }
   }
 
-  private void renew() {
+  private void keepRenewing() {
     try {
       while (true) {
         Thread.sleep(RENEWAL);
-        var _ = tell("maintenance");
+        renew();
       }
     } catch (IOException | InterruptedException e) {
       // The run has ended.
     }
   }
 
-  /** Returns another run that has a claim. */
-  private synchronized Optional<String> tell(String path) throws IOException {
-    return AllAtOnce.map(closed ? List.<Member>of() : servers, server -> tell(server, path))
-        .stream()
-        .filter(holder -> !holder.equals(run))
-        .findAny();
+  synchronized void renew() throws IOException {
+    if (holds) {
+      var _ = claim();
+    }
   }
 
-  private String tell(Member server, String path) {
+  /**
+   * Returns another run that has a claim. A revert can bring back a few claims of a run that has
+   * ended, so the holder gives way only to one that has more than it, or as many and a lower name.
+   */
+  private synchronized Optional<String> claim() throws IOException {
+    List<String> holders = servers.tell(TAKE);
+    Optional<String> other =
+        holders.stream().filter(holder -> !holder.equals(run)).distinct().min(byStrength(holders));
+    holds = other.isEmpty() || (holds && byStrength(holders).compare(run, other.get()) < 0);
+    if (!holds) {
+      var _ = servers.tell(GIVE_BACK);
+    }
+    return other;
+  }
+
+  private static Comparator<String> byStrength(List<String> holders) {
+    return Comparator.<String>comparingInt(run -> -Collections.frequency(holders, run))
+        .thenComparing(Comparator.naturalOrder());
+  }
+
+  /** A run that holds nothing says nothing, since a live one may have its name. */
+  synchronized void release() throws IOException {
+    if (holds) {
+      holds = false;
+      var _ = servers.tell(GIVE_BACK);
+    }
+  }
+
+  private static Optional<String> tell(AdminClient client, Member server, String path) {
     try {
-      return client
-          .ask(server.adminUrl(), path + "?run=" + AdminClient.encode(run), "", Note.class)
-          .message();
+      return Optional.of(client.ask(server.adminUrl(), path, "", Note.class).message());
     } catch (IOException downOrOfAnEarlierRelease) {
-      return run;
+      return Optional.empty();
     }
   }
 
   @Override
-  public synchronized void close() throws IOException {
-    var _ = tell("maintenance/end");
-    closed = true;
+  public void close() throws IOException {
+    release();
     renewer.interrupt();
   }
 }
