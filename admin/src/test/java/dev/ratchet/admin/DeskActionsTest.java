@@ -15,6 +15,7 @@ import dev.ratchet.admin.api.Desk;
 import dev.ratchet.admin.desk.DeskActions;
 import dev.ratchet.admin.desk.DeskView;
 import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.write.fixture.TwoStores;
 import dev.ratchet.history.ShownChange;
 import dev.ratchet.platform.Json;
@@ -83,6 +84,19 @@ class DeskActionsTest extends TwoStores {
   void anEnableLiftsNoDisableThatThePageDidNotShow() {
     Desk.Action enable = action("enable");
     take(action("disable"));
+
+    assertThatThrownBy(() -> take(enable)).hasMessageContaining("has changed");
+    assertThat(take(action("enable")).message()).isEqualTo("Enabled.");
+  }
+
+  @Test
+  void norAPermanentLockOfAnAccountThatItShowedAsDisabled() throws Exception {
+    take(action("disable"));
+    Desk.Action enable = action("enable");
+    String lock = modify(ANN, "add: pwdAccountLockedTime|pwdAccountLockedTime: 000001010000Z");
+    assertThat(
+            security.write(security.operator(), east.parse(lock), WriteOptions.NONE).join().saved())
+        .isTrue();
 
     assertThatThrownBy(() -> take(enable)).hasMessageContaining("has changed");
     assertThat(take(action("enable")).message()).isEqualTo("Enabled.");

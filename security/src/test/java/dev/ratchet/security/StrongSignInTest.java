@@ -344,8 +344,8 @@ class StrongSignInTest extends TwoServers {
     pass(5_000_000);
     WriteOptions unset =
         new WriteOptions(Filter.create("(!(ratchetMaxIdle=*))"), false, false, false, false);
-    assertThat(server.start(set(Policies.GENERAL, "ratchetMaxIdle", "1000"), unset).join().saved())
-        .isTrue();
+    String limit = set(Policies.GENERAL, "ratchetMaxIdle", "1000");
+    assertThat(server.start(limit, unset.needingOwner()).join().saved()).isTrue();
     pass(900_000);
     assertThat(server.signsIn(busy, "pw")).isTrue();
     pass(200_000);

@@ -25,6 +25,7 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Account;
+import dev.ratchet.security.policy.BarMark;
 import dev.ratchet.security.signin.Way;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -139,6 +140,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
         Objects.hash(
             Account.passwordVersion(account),
             account.version(Types.NS_ACCOUNT_LOCK.name()),
+            BarMark.Kind.LOCK.version(account),
             Bars.disabled(account)));
   }
 

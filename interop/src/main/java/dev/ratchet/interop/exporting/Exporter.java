@@ -32,6 +32,7 @@ import dev.ratchet.security.policy.BoundValues;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.RuleLimit;
 import dev.ratchet.security.policy.SignInTerms;
+import dev.ratchet.security.signin.ImpliedByVersions;
 import dev.ratchet.security.signin.Way;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -320,6 +321,7 @@ public final class Exporter {
   private void formatFields(Entry entry, LdifWriter text, boolean linkedMembers) {
     text.field("dn", name(entry));
     List<Attribute> attributes = new ArrayList<>(entry.attributes());
+    attributes.removeIf(attribute -> ImpliedByVersions.isVoid(entry, attribute.attr()));
     for (Attribute attribute : attributes) {
       if (!attribute.attr().type().known()) {
         undefined.add(attribute.attr().type().name());
@@ -328,6 +330,10 @@ public final class Exporter {
     if (withConfig) {
       add(Types.UNBOUND_MEMBER.attr(), BoundValues.notesForImport(entry, directory), attributes);
       add(Types.IDLE_SINCE.attr(), configuration.impliedIdleStart(entry), attributes);
+      add(
+          Types.USER_PASSWORD.attr(),
+          ImpliedByVersions.deletedPassword(entry, configuration),
+          attributes);
     }
     for (Attr attr : entry.derived()) {
       if (!attr.type().operational()) {

@@ -31,6 +31,33 @@ class ExportedStateTest {
   }
 
   @Test
+  void aDriftIsLeftOutOnceItsTokenHasANewSecret() throws Exception {
+    try (WritableStore store = new WritableStore(folder)) {
+      store.save(
+          WritableStore.modify(
+              "cn=schema",
+              "add: attributeTypes|attributeTypes: ( 1.2.3.4 NAME 'oathTOTPTimeStepDrift' SUP description )"),
+          "dn: cn=fob,o=h|objectClass: device|objectClass: extensibleObject|oathSecret: old|oathTOTPTimeStepDrift: 5");
+      assertThat(export(store, true)).contains("oathTOTPTimeStepDrift: 5");
+
+      store.save(WritableStore.modify("cn=fob,o=h", "replace: oathSecret|oathSecret: new"));
+      assertThat(export(store, true)).doesNotContain("oathTOTPTimeStepDrift: 5");
+    }
+  }
+
+  @Test
+  void aPasswordThatWasDeletedDuringACutoverStaysVoid() throws Exception {
+    try (WritableStore store = new WritableStore(Files.createDirectory(folder.resolve("old")))) {
+      store.save(
+          "dn: cn=password-policy,cn=config|objectClass: ratchetPolicy|ratchetOldDirectory: ldap://127.0.0.1",
+          WritableStore.modify(BOB, "delete: userPassword"));
+
+      assertThat(Imports.entry(new Imports(folder).of(export(store, true)), BOB))
+          .contains("userPassword: {CRYPT}*");
+    }
+  }
+
+  @Test
   void aDeletedEntrysNumbersStayTaken() throws Exception {
     try (WritableStore store = new WritableStore(Files.createDirectory(folder.resolve("old")))) {
       store.save(

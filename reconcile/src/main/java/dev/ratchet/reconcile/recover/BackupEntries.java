@@ -30,6 +30,7 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.BoundValues;
 import dev.ratchet.security.policy.RuleLimit;
+import dev.ratchet.security.signin.ImpliedByVersions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -122,6 +123,9 @@ public final class BackupEntries {
     List<CopiedValues> copied = new ArrayList<>();
     NameResolver resolver = new NameResolver(new EntryFinder(old.published()));
     for (Attribute attribute : entry.writtenAttributes()) {
+      if (ImpliedByVersions.isVoid(entry, attribute.attr())) {
+        continue;
+      }
       AttributeType type = attribute.attr().type();
       List<byte[]> plain = new ArrayList<>();
       List<String> uuids = new ArrayList<>();

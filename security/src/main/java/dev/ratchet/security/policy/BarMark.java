@@ -43,6 +43,11 @@ public record BarMark(long versions, int deletions) {
       attribute = Types.BAR_MARK.name() + option;
     }
 
+    /** It rises with each bar of this kind. */
+    public long version(Entry account) {
+      return account.version(attribute);
+    }
+
     /** The mark that joins a modify's change. */
     public Edit edit(Entry current, long timeMillis) {
       return new Edit.Restate(

@@ -74,15 +74,22 @@ final class FirstSignIns {
     this.replica = replica;
   }
 
+  static boolean isDue(Entry account, Configuration configuration) {
+    return lacksOldPassword(account, configuration) && !wasDeletedHere(account);
+  }
+
   /**
-   * Not if its password was deleted here. A follower deletes it too, but together with a new
+   * For an account without a password. A follower deletes it too, but together with a new
    * pwdLastSet, when it has changed in the old directory.
    */
-  static boolean isDue(Entry account, Configuration configuration) {
+  static boolean wasDeletedHere(Entry account) {
+    return Account.passwordVersion(account) > account.version(LAST_SET);
+  }
+
+  static boolean lacksOldPassword(Entry account, Configuration configuration) {
     return Account.passwords(account).isEmpty()
         && !configuration.values(GeneralSetting.OLD_DIRECTORY).isEmpty()
         && OldDirectory.gave(account)
-        && Account.passwordVersion(account) <= account.version("pwdLastSet")
         && account.has(View.CONTROL_FLAGS.attr(account.schema()));
   }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Token(
     Entry entry, byte[] secret, String algorithm, int digits, long periodMillis, long drift) {
-  private static final String DRIFT = "oathTOTPTimeStepDrift";
+  static final String DRIFT = "oathTOTPTimeStepDrift";
   private static final Map<String, String> ALGORITHMS =
       Map.of(
           "1.2.840.113549.2.7",
@@ -44,11 +44,7 @@ record Token(
     Entry params = token == null ? null : named(token, SignInTerms.TOKEN_PARAMETERS, directory);
     String digits = text(params, "oathOTPLength", "6");
     String period = text(params, "oathTOTPTimeStepPeriod", "30");
-    // A drift that is older than the secret is that of another device.
-    String drift =
-        token != null && token.version(DRIFT) >= token.version("oathSecret")
-            ? text(token, DRIFT, "0")
-            : "0";
+    String drift = token == null || hasVoidDrift(token) ? "0" : text(token, DRIFT, "0");
     return token != null
             && token.first(token.schema().attr("oathSecret")) instanceof byte[] secret
             && secret.length > 0
@@ -65,6 +61,11 @@ record Token(
             Long.parseLong(period) * 1000,
             Long.parseLong(drift))
         : null;
+  }
+
+  /** A drift that is older than the secret is that of another device. */
+  static boolean hasVoidDrift(Entry token) {
+    return token.version(DRIFT) < token.version("oathSecret");
   }
 
   static boolean isMissing(Entry account, Configuration configuration) {
