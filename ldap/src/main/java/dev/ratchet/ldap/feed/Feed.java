@@ -174,7 +174,7 @@ public final class Feed {
     if (!persists) {
       return writer.done(cookie(), current.whole());
     } else if (refreshing) {
-      writer.phaseEnded(cookie(), current.whole(), true, out);
+      writer.refreshEnded(cookie(), current.whole(), out);
     } else if (current.sentAny()
         || Math.abs(seconds - Objects.requireNonNull(held).seconds())
             > COOKIE_INTERVAL.toSeconds()) {

@@ -28,7 +28,6 @@ public final class FeedWriter {
   private static final int MODIFY = 2;
   private static final int DELETE = 3;
   private static final byte[] TRUE = {(byte) 0xFF};
-  private static final byte[] FALSE = {0};
 
   private final int messageId;
   private final EntryWriter entries;
@@ -107,19 +106,13 @@ public final class FeedWriter {
     info(out, () -> out.octets(NEW_COOKIE, cookie.encode(numbers.forCookie())));
   }
 
-  /**
-   * After a {@code whole} result, the client drops each entry that was not in it. The {@code last}
-   * phase ends the refresh.
-   */
-  void phaseEnded(FeedCookie cookie, boolean whole, boolean last, BerWriter out) {
+  /** After a {@code whole} result, the client drops each entry that was not in it. */
+  void refreshEnded(FeedCookie cookie, boolean whole, BerWriter out) {
     info(
         out,
         () -> {
           int info = out.begin(whole ? REFRESH_PRESENT : REFRESH_DELETE);
           out.octets(Tag.OCTETS, cookie.encode(numbers.forCookie()));
-          if (!last) {
-            out.octets(Tag.BOOLEAN, FALSE);
-          }
           out.end(info);
         });
   }

@@ -13,6 +13,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * One server's checked settings. The file has a {@code key = value} on each line and {@code #}
@@ -21,6 +23,9 @@ import java.util.Optional;
  */
 public final class Config {
   private static final String FILE_SOURCE = "file:";
+
+  /** A line whose value is in quotes. No comment begins between them. */
+  private static final Pattern QUOTED_VALUE = Pattern.compile("[^=]*= *([\"'])(.*?)\\1( +#.*| *)");
 
   /** A value, and the directory that its relative paths start from. */
   private record Value(String text, Path base) {}
@@ -186,9 +191,9 @@ public final class Config {
     }
     Path base = file.toAbsolutePath().resolveSibling("");
     for (int i = 0; i < lines.size(); i++) {
-      String line = lines.get(i).replace("\uFEFF", "").replace('\t', ' ').replace('\u00A0', ' ');
-      int comment = (" " + line).indexOf(" #");
-      line = (comment < 0 ? line : line.substring(0, comment)).strip();
+      String text = lines.get(i).replace("\uFEFF", "").replace('\t', ' ').replace('\u00A0', ' ');
+      int comment = (" " + text).indexOf(" #");
+      String line = (comment < 0 ? text : text.substring(0, comment)).strip();
       if (line.isEmpty()) {
         continue;
       }
@@ -197,8 +202,9 @@ public final class Config {
       if (equals < 0) {
         throw new ConfigException(place + ": expected key = value, but found '" + line + "'");
       }
-      String value = line.substring(equals + 1).strip();
-      put(place, line.substring(0, equals).strip(), Values.unquoted(value), base);
+      Matcher quoted = QUOTED_VALUE.matcher(text);
+      String value = quoted.matches() ? quoted.group(2) : line.substring(equals + 1).strip();
+      put(place, line.substring(0, equals).strip(), value, base);
     }
   }
 

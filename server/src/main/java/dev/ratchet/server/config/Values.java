@@ -9,9 +9,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Parses single values. A fault is an {@link IllegalArgumentException} that shows a good value. */
 final class Values {
+  /** The characters of host names and of IP addresses, with brackets and zone. */
+  private static final Pattern HOST = Pattern.compile("[\\p{L}\\p{N}._:%\\[\\]-]*");
+
   private Values() {}
 
   static void check(Setting.Kind kind, String value) {
@@ -52,14 +56,6 @@ final class Values {
       rest /= steps[unit++];
     }
     return Long.toString(rest) + units.charAt(unit);
-  }
-
-  static String unquoted(String value) {
-    boolean quoted =
-        value.length() >= 2
-            && "\"'".indexOf(value.charAt(0)) >= 0
-            && value.charAt(value.length() - 1) == value.charAt(0);
-    return quoted ? value.substring(1, value.length() - 1) : value;
   }
 
   /** No shell reads the file, so a data directory in ~ would be a new and empty one. */
@@ -105,7 +101,7 @@ final class Values {
     String expected = "a host and a port from 1 to 65535, such as 10.0.0.5:7389 or [::1]:7389";
     int colon = value.lastIndexOf(':');
     long port = number(value.substring(colon + 1), expected);
-    if (colon < 0 || port > 65535 || value.contains("/") || value.contains(" ")) {
+    if (colon < 0 || port > 65535 || !HOST.matcher(value.substring(0, colon)).matches()) {
       throw new IllegalArgumentException(expected);
     }
     return InetSocketAddress.createUnresolved(value.substring(0, colon), (int) port);

@@ -48,6 +48,21 @@ final class ConfigTest {
     assertThat(config.bytes(Setting.MIN_FREE_SPACE)).isEqualTo(100L << 20);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "room = \"Room #2\" | Room #2",
+        "room = 'Room #2'  # not 'Room #1' | Room #2",
+        "room = Room #2 | Room",
+        "room = 't Hoekje # by the lift | 't Hoekje",
+        "room = 'St John's' | St John's"
+      })
+  void noCommentBeginsBetweenQuotes(String line, String room) throws Exception {
+    assertThat(Config.load(file(MINIMAL + line)).text(Setting.ROOM)).isEqualTo(room);
+  }
+
   @Test
   void optionsOverrideTheFileInAnyOrder() throws Exception {
     Config config =
@@ -65,6 +80,8 @@ final class ConfigTest {
         "ldap-listen = 389 | ldap-listen is '389', but must be a host and a port",
         "ldap-listen = ldap://x:389 | must be a host and a port",
         "peers = a:1,b:70000 | from 1 to 65535",
+        "peers = a:1;b:2 | must be a host and a port",
+        "peers = me@a:1 | must be a host and a port",
         "peers = :7389 | each with a host",
         "audit-log = ~/audit.log | a path with no ~ or variable",
         "cache-size = B | a size with a unit",
