@@ -7,34 +7,26 @@ import dev.ratchet.lab.Lab;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Today's servers start on the disks of every released format. Never remake an old fixture. */
 class FormatTest {
   @AutoClose final PortRange ports = PortRange.ofFixtures();
 
+  /** The number is that of the deleted user, where the export that was saved does not list it. */
   @ParameterizedTest
-  @ValueSource(
-      strings = {"format-1.tar.gz", "format-2.tar.gz", "format-3.tar.gz", "format-4.tar.gz"})
-  void oldDisksAndBackupsStillWork(String fixture, @TempDir Path lab) throws IOException {
-    Programs.run("tar", "-xzf", Path.of("src/test/resources", fixture), "-C", lab).ok();
+  @CsvSource({"1,", "2,106367233", "3,111388929", "4,116433153", "5,"})
+  void oldDisksAndBackupsStillWork(int format, String leaversNumber, @TempDir Path lab)
+      throws IOException {
+    Programs.run("tar", "-xzf", "src/test/resources/format-" + format + ".tar.gz", "-C", lab).ok();
     String ofBackup = ratchet("export", "--backup", lab.resolve("backup")).ok();
-    // The releases that made these fixtures did not mark their exports, or list deleted numbers.
-    String deletedNumbers =
-        ofBackup
-            .lines()
-            .filter(line -> line.matches("# A deleted entry had [ug]idNumber [0-9]+"))
-            .map(line -> line + "\n")
-            .collect(Collectors.joining());
-    String expected =
-        "# Start of a Ratchet export. It is whole only if its last line says so.\n\n"
-            + Files.readString(lab.resolve("expected.ldif"))
-            + deletedNumbers
-            + "# End of the Ratchet export. It is whole.\n";
+    String expected = Files.readString(lab.resolve("expected.ldif"));
+    if (format < 5) {
+      expected = withComments(expected, leaversNumber);
+    }
     assertThat(expected).contains("uid=zoe", "uid=married").doesNotContain("uid=leaver");
     assertThat(ofBackup).isEqualTo(expected);
 
@@ -44,7 +36,7 @@ class FormatTest {
         assertThat(ratchet("export", "--lab", lab, "--server", server).ok()).isEqualTo(expected);
         assertThat(Files.readString(lab.resolve(server + "/log"))).doesNotContain("copying");
       }
-      if (fixture.compareTo("format-3") < 0) {
+      if (format < 3) {
         String logs =
             Files.readString(lab.resolve("s0/log")) + Files.readString(lab.resolve("s1/log"));
         assertThat(logs)
@@ -59,5 +51,14 @@ class FormatTest {
     } finally {
       Lab.open(lab).down();
     }
+  }
+
+  /** Exports from before format 5 had no marks, and listed no deleted numbers. */
+  private static String withComments(String entries, String leaversNumber) {
+    String numbers = "# A deleted entry had gidNumber 100\n# A deleted entry had uidNumber %s\n";
+    return "# Start of a Ratchet export. It is whole only if its last line says so.\n\n"
+        + entries
+        + (leaversNumber == null ? "" : numbers.formatted(leaversNumber))
+        + "# End of the Ratchet export. It is whole.\n";
   }
 }
