@@ -208,6 +208,8 @@ final class Connection extends LengthFieldBasedFrameDecoder {
       if (dial == null) {
         // So that the other end can name the mismatch too.
         send(endpoint.greeting(Greeting.Purpose.PROBE).encode());
+      } else {
+        dial.conversation().metOtherRelease();
       }
       throw e;
     }

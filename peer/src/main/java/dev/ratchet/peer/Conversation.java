@@ -9,6 +9,9 @@ interface Conversation {
   /** The frame is only valid during the call, unless it is retained. */
   void frame(ByteBuf frame);
 
+  /** Instead of {@link #began}: the dialled server shares the secret, but no format. */
+  default void metOtherRelease() {}
+
   /** Called exactly once, also when a dial fails. */
   void ended(String cause);
 }

@@ -9,6 +9,9 @@ public interface LinkEvents {
 
   void received(long link, Message message);
 
+  /** The dialled server shares the secret, but no format. The link is closed next. */
+  default void metOtherRelease(long link) {}
+
   /** Also for a dial that failed, but not for a link that the replica closed itself. */
   void closed(long link);
 }

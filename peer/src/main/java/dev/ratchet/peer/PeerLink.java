@@ -103,6 +103,11 @@ final class PeerLink implements Conversation {
   }
 
   @Override
+  public void metOtherRelease() {
+    events.metOtherRelease(number);
+  }
+
+  @Override
   public void frame(ByteBuf frame) {
     int packing = frame.readUnsignedByte();
     byte[] bytes = ByteBufUtil.getBytes(frame);

@@ -16,7 +16,10 @@ public final class ServingPeers {
 
   private ServingPeers() {}
 
-  /** Those of the addresses that are not blocked, share the secret, and say that they serve. */
+  /**
+   * Those of the addresses that are not blocked, share the secret, and say that they serve or are
+   * of a release that cannot be asked.
+   */
   public static List<String> among(Collection<String> addresses, PeerSettings settings)
       throws IOException {
     Endpoint endpoint = new Endpoint(settings, _ -> new Probe());
@@ -46,6 +49,11 @@ public final class ServingPeers {
     @Override
     public void received(long link, Message message) {
       serving.complete(message instanceof Message.Hello hello && hello.pulse().serving());
+    }
+
+    @Override
+    public void metOtherRelease(long link) {
+      serving.complete(true);
     }
 
     @Override

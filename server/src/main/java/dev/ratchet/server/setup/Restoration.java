@@ -75,7 +75,7 @@ public final class Restoration {
         ServingPeers.among(known, new Setup(server).peers(server.address(), () -> keyring));
     if (!serving.isEmpty()) {
       throw new IOException(
-          "these servers still serve, and would close on meeting the restore: %s. Stop them first. To rehearse, restore without --whole and run 'ratchet fork'"
+          "these servers still serve, or run a release that cannot be asked, and the restore would give up their writes: %s. Stop them first. To rehearse, restore without --whole and run 'ratchet fork'"
               .formatted(String.join(", ", serving)));
     }
   }
