@@ -6,4 +6,4 @@
 
 **Fix.** They are [bound to their entries](../bound-urls.md), and the URL shows their present names.
 
-**Test.** `BoundUrlsTest`, `RecoveryTest.aUrlComesBackWithThePresentNameOfItsBase` and `AuthorUndoTest.aUrlReturnsWithTheNameOfItsBase`.
+**Test.** `BoundUrlsTest`, `RecoveryTest.aUrlComesBackWithThePresentNameOfItsBase` and `ReferenceUndoTest.aUrlReturnsWithTheNameOfItsBase`.

@@ -8,4 +8,4 @@
 
 **Fix.** `ReadAccess.secret` now counts such an attribute, for all its callers. `undo` lists it and leaves its value, since it may as well have been plain.
 
-**Test.** `AuthorUndoTest.anAttributeThatLostItsDefinitionBeforeItWasRecordedIsNeitherStoredNorVoided`.
+**Test.** `PasswordUndoTest.anAttributeThatLostItsDefinitionBeforeItWasRecordedIsNeitherStoredNorVoided`.

@@ -8,4 +8,4 @@
 
 **Fix.** All three go by [bound values](../bound-values.md). `recover` and the import keep the value unbound, and `undo` leaves it out.
 
-**Test.** `AuthorUndoTest.anOwnerThatWasOlderThanItsEntryIsNotPutBack`, `UndoTest.aGroupWithoutRightsGetsItsOlderValuesBackUnbound`, `ExportedRightsTest.theOlderMembersAndOwnersOfAGroupWithoutRightsStayUnbound`
+**Test.** `ReferenceUndoTest.anOwnerThatWasOlderThanItsEntryIsNotPutBack`, `UndoTest.aGroupWithoutRightsGetsItsOlderValuesBackUnbound`, `ExportedRightsTest.theOlderMembersAndOwnersOfAGroupWithoutRightsStayUnbound`

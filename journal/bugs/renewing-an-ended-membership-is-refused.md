@@ -6,4 +6,4 @@
 
 **Fix.** Both ask `GroupEnds.hasEnded`. So an add or a replace begins a new membership, a delete gets noSuchAttribute (16), and no edit of ends brings the member back.
 
-**Test.** `MergedEndsTest.writesTakeAnEndedMemberForNone`, and `AuthorUndoTest.aRenewalIsTakenBack`.
+**Test.** `MergedEndsTest.writesTakeAnEndedMemberForNone`, and `EndUndoTest.aRenewalIsTakenBack`.

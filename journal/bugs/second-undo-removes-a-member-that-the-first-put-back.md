@@ -8,4 +8,4 @@
 
 **Fix:** a value that an earlier run wrote takes the place of the missing ones that mean the same.
 
-**Test:** `AuthorUndoTest.aSecondRunKnowsAValueThatTheFirstStoredInAnotherForm`.
+**Test:** `MemberUndoTest.aSecondRunKnowsAValueThatTheFirstStoredInAnotherForm`.

@@ -8,4 +8,4 @@
 
 **Fix:** such an attribute is replaced whole. Any fault on one entry is now reported as that entry's problem, and the others go on. A later run lists the voided accounts again, in case the first one's report was lost.
 
-**Test:** `AuthorUndoTest.valuesThatCannotBeComparedGoBack`, `aFaultOnOneEntryStopsNoOther` and `everyRunListsTheVoidedAccounts`.
+**Test:** `AuthorUndoTest.valuesThatCannotBeComparedGoBack`, `aFaultOnOneEntryStopsNoOther` and `PasswordUndoTest.everyRunListsTheVoidedAccounts`.

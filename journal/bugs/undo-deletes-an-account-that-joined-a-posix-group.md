@@ -8,4 +8,4 @@
 
 **Fix:** before a delete, the undo reads the history of the groups that list the account's `uid`.
 
-**Test:** `AuthorUndoTest.anAccountStaysIfSomeoneElsePutItInAPosixGroup`.
+**Test:** `MemberUndoTest.anAccountStaysIfSomeoneElsePutItInAPosixGroup`.

@@ -8,4 +8,4 @@
 
 **Fix:** while a site is unheard, the undo voids the entry's password, deletes nothing and exits 1.
 
-**Test:** `AuthorUndoTest.nothingIsDeletedWhileASiteIsUnheard`.
+**Test:** `OthersChangesUndoTest.nothingIsDeletedWhileASiteIsUnheard`.

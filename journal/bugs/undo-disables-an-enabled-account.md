@@ -8,4 +8,4 @@
 
 **Fix:** the flag goes back only if the author also wrote the account's disabled state, and nobody has since.
 
-**Test:** `AuthorUndoTest.aDisableThatWasLiftedBeforeTheJobStaysLifted`.
+**Test:** `BarUndoTest.aDisableThatWasLiftedBeforeTheJobStaysLifted`.

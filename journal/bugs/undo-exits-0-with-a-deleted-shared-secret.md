@@ -8,4 +8,4 @@
 
 **Fix:** the undo reports it as a problem, and points to `recover`. The history holds no secret to put back.
 
-**Test:** `AuthorUndoTest.aDeletedSecretThatWasTheSecondFactorIsAProblem`.
+**Test:** `PasswordUndoTest.aDeletedSecretThatWasTheSecondFactorIsAProblem`.

@@ -8,4 +8,4 @@
 
 **Fix:** old values that the history lacks, that the schema refuses, or that a unique rule has given to another entry are problems. They go to standard error, and the command exits 1.
 
-**Test:** `AuthorUndoTest.aUniqueValueThatSomeoneHasTakenHoldsUpNothingElse`.
+**Test:** `UniqueUndoTest.aUniqueValueThatSomeoneHasTakenHoldsUpNothingElse`.

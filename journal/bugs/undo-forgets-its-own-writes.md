@@ -1,6 +1,6 @@
 # Undo left bad values, and beat good ones
 
-A review found these. Each is now a test in `AuthorUndoTest`.
+A review found these. Each is now a test beside `AuthorUndoTest`.
 
 **It passed over its own earlier writes when it replayed an entry's past.** That is right only while every run wants the same values. An operator who undid from 02:00, and then learnt that the job began at 01:00, got both the old value and the first bad one. A second run after a heal had the same flaw.
 Each write now names its undo's span. An undo within the present span counts as the author's work, and any other as someone else's word.

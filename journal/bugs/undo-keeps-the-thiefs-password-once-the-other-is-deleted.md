@@ -8,4 +8,4 @@
 
 **Fix:** if passwords were added beside others, a sole one with the tied date is voided. That also voids a reset in the very second of the add, and lists the account.
 
-**Test:** `AuthorUndoTest.theJobsPasswordGoesThoughTheOtherWasDeletedInItsSecond`.
+**Test:** `PasswordUndoTest.theJobsPasswordGoesThoughTheOtherWasDeletedInItsSecond`.

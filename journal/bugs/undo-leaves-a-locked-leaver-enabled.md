@@ -8,4 +8,4 @@
 
 **Fix:** another's write overrules a permanent lock only if it found or wrote one.
 
-**Test:** `AuthorUndoTest.aResetDoesNotKeepAPermanentLockLifted`.
+**Test:** `BarUndoTest.aResetDoesNotKeepAPermanentLockLifted`.

@@ -8,4 +8,4 @@
 
 **Fix:** after someone else's change, the undo keeps only the passwords whose dates lie outside the author's changes. The first try was to mark single-value edits in the history. That failed, because a server writes secrets whole whatever the client sent.
 
-**Test:** `AuthorUndoTest.aPasswordThatTheJobAddedGoesThoughItsOwnerHasChangedHers`.
+**Test:** `PasswordUndoTest.aPasswordThatTheJobAddedGoesThoughItsOwnerHasChangedHers`.

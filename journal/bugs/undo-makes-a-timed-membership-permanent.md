@@ -8,4 +8,4 @@
 
 **Fix:** the end of a deleted member stays, and is listed.
 
-**Test:** `AuthorUndoTest.aDeletedMemberKeepsItsEnd`.
+**Test:** `EndUndoTest.aDeletedMemberKeepsItsEnd`.

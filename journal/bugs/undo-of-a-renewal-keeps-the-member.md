@@ -8,4 +8,4 @@
 
 **Fix.** All that a server's write of ends takes away counts as lapsed.
 
-**Test.** `AuthorUndoTest.aRenewalIsTakenBack`, which now waits for the announcement.
+**Test.** `EndUndoTest.aRenewalIsTakenBack`, which now waits for the announcement.

@@ -8,4 +8,4 @@
 
 **Fix:** older passwords stay too. A password is dated before it is hashed, so one from the minute before the author's first write still counts as the author's. After two replaces in one second all values stay, and the undo exits 1 if there are several. An exact rule needs each write to record which values it kept, which is a change of format. Short hashes in the history were rejected, since they could be cracked.
 
-**Test:** `AuthorUndoTest.anOlderPasswordStaysOnceSomeoneHasDeletedTheJobs`.
+**Test:** `PasswordUndoTest.anOlderPasswordStaysOnceSomeoneHasDeletedTheJobs`.

@@ -8,4 +8,4 @@
 
 **Fix:** that value counts as having been there before, and a limit goes back together with its start.
 
-**Test:** `AuthorUndoTest.theDormantStayBarredWhenTheirLimitGoesBack`.
+**Test:** `BarUndoTest.theDormantStayBarredWhenTheirLimitGoesBack`.

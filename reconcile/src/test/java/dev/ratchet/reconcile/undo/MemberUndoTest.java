@@ -7,8 +7,13 @@ import static dev.ratchet.directory.write.fixture.WritableStore.delete;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static dev.ratchet.directory.write.fixture.WritableStore.rename;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.directory.change.Op;
+import dev.ratchet.schema.Types;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -121,5 +126,42 @@ class MemberUndoTest extends UndoFixture {
     as(job, members("replace", ANN, CAT, DEE));
     undo();
     assertThat(east.values(GROUP, "member")).containsExactlyInAnyOrder(ANN, BOB);
+  }
+
+  @Test
+  void anAccountStaysIfSomeoneElsePutItInAPosixGroup() {
+    String group = "cn=unix,o=h";
+    as(admin, "dn: " + group + "|objectClass: posixGroup|gidNumber: 7000");
+    as(
+        job,
+        person("uid=dee,o=h"),
+        person("uid=eve,o=h"),
+        modify(group, "add: memberUid|memberUid: eve"));
+    as(admin, modify(group, "add: memberUid|memberUid: dee"));
+    assertThat(undo())
+        .filteredOn(line -> line.endsWith(": deleted"))
+        .containsExactly("UNDONE uid=eve,o=h: deleted");
+  }
+
+  @Test
+  void aSecondRunKnowsAValueThatTheFirstStoredInAnotherForm() {
+    String panel = "cn=panel,o=h";
+    String bob = BOB + "#'01'B";
+    byte[] imported = bob.getBytes(UTF_8);
+    as(admin, "dn: " + panel + "|objectClass: groupOfUniqueNames|uniqueMember: " + ANN);
+    east.core.originate(
+        new Op.Modify(
+            east.entry(panel).id(),
+            List.of(
+                new Edit.MemberName(
+                    MemberKind.UNIQUE_MEMBER,
+                    Types.UNIQUE_MEMBER.normalize(imported),
+                    imported,
+                    true))));
+    begin();
+    as(job, modify(panel, "delete: uniqueMember|uniqueMember: " + bob));
+    assertThat(undo()).containsExactly("UNDONE " + panel + ": set uniqueMember");
+    assertThat(undo()).isEmpty();
+    assertThat(east.values(panel, "uniqueMember")).contains(bob);
   }
 }

@@ -3,10 +3,18 @@ package dev.ratchet.reconcile.undo;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.history.AuthorFilter;
+import dev.ratchet.history.Query;
+import dev.ratchet.history.ValueChange;
+import dev.ratchet.model.Format;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An undo voids the passwords that the job set, and no others. */
 class PasswordUndoTest extends UndoFixture {
@@ -83,5 +91,130 @@ class PasswordUndoTest extends UndoFixture {
     assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
     assertThat(List.of("first-secret", "second-secret"))
         .allMatch(password -> signsIn(ANN, password));
+  }
+
+  @Test
+  void anAttributeThatLostItsDefinitionBeforeItWasRecordedIsNeitherStoredNorVoided() {
+    String definition =
+        "attributeTypes|attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME 'doorPin' SUP %s )";
+    as(
+        admin,
+        modify("cn=schema", "add: " + definition.formatted("userPassword")),
+        modify(ANN, "add: objectClass|objectClass: extensibleObject"));
+    as(job, modify(ANN, "replace: doorPin|doorPin: 4711"));
+    as(admin, modify("cn=schema", "delete: " + definition.formatted("userPassword")));
+    history.catchUp();
+    List<ValueChange> stored = new ArrayList<>();
+    var _ =
+        history.forEach(
+            new Query(east.entry(ANN).id(), new AuthorFilter(job.id(), ""), 0, Long.MAX_VALUE, ""),
+            event -> stored.addAll(event.values()));
+    assertThat(stored)
+        .isNotEmpty()
+        .allMatch(change -> change.form() == ValueChange.Form.SECRET && change.after().isEmpty());
+
+    as(admin, modify("cn=schema", "add: " + definition.formatted("description")));
+    assertThat(undo())
+        .isNotEmpty()
+        .allMatch(line -> line.startsWith("PROBLEM " + ANN + ": left doorPin"));
+    assertThat(east.values(ANN, "doorPin")).containsExactly("4711");
+  }
+
+  @Test
+  void everyRunListsTheVoidedAccounts() {
+    as(job, modify(ANN, "replace: userPassword|userPassword: stolen-one"));
+    assertThat(undo()).singleElement().asString().startsWith("UNDONE").contains("voided");
+    assertThat(undo()).singleElement().asString().startsWith("LEFT").contains("voided");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Format.FOURTH, Format.FIFTH})
+  void aPasswordThatTheJobAddedGoesThoughItsOwnerHasChangedHers(int format) {
+    east.core.format = format;
+    undoAnAddBesideTheOwnersChange();
+  }
+
+  private void undoAnAddBesideTheOwnersChange() {
+    as(job, modify(ANN, "add: userPassword|userPassword: stolen-one"));
+    as(
+        security.bind(ANN, "pw".getBytes(UTF_8), "127.0.0.1").join().caller(),
+        modify(
+            ANN,
+            "delete: userPassword|userPassword: pw|-|add: userPassword|userPassword: her-new-secret"));
+    assertThat(signsIn(ANN, "stolen-one")).isTrue();
+    assertThat(undo()).anyMatch(line -> line.contains("voided userPassword"));
+    assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
+    assertThat(signsIn(ANN, "stolen-one")).isFalse();
+    assertThat(signsIn(ANN, "her-new-secret")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Format.FOURTH, Format.FIFTH})
+  void anOlderPasswordStaysOnceSomeoneHasDeletedTheJobs(int format) {
+    east.core.format = format;
+    as(job, modify(ANN, "add: userPassword|userPassword: stolen-one"));
+    as(admin, modify(ANN, "delete: userPassword|userPassword: stolen-one"));
+    assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
+    assertThat(signsIn(ANN, "pw")).isTrue();
+  }
+
+  private void writeWithinOneSecond() {
+    passOnBoth(1000 - east.core.timeMillis() % 1000);
+    millisBetweenWrites = 10;
+  }
+
+  @Test
+  void aResetToTwoPasswordsInTheJobsSecondIsKeptAndReportedUnderFormat4() {
+    east.core.format = Format.FOURTH;
+    writeWithinOneSecond();
+    as(job, modify(ANN, "replace: userPassword|userPassword: stolen-one"));
+    as(
+        admin,
+        modify(
+            ANN, "replace: userPassword|userPassword: first-secret|userPassword: second-secret"));
+    assertThat(undo()).anyMatch(line -> line.matches("PROBLEM.*may be the author's.*"));
+    assertThat(signsIn(ANN, "first-secret")).isTrue();
+    assertThat(signsIn(ANN, "second-secret")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Format.FOURTH, Format.FIFTH})
+  void theJobsPasswordGoesThoughTheOtherWasDeletedInItsSecond(int format) {
+    east.core.format = format;
+    writeWithinOneSecond();
+    as(job, modify(ANN, "add: userPassword|userPassword: stolen-one"));
+    as(admin, modify(ANN, "delete: userPassword|userPassword: pw"));
+    assertThat(undo()).anyMatch(line -> line.contains("voided userPassword"));
+    assertThat(signsIn(ANN, "stolen-one")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Format.FOURTH, Format.FIFTH})
+  void aPasswordThatWasChangedInTheJobsSecondOutlivesTwoRuns(int format) {
+    east.core.format = format;
+    writeWithinOneSecond();
+    undoAnAddBesideTheOwnersChange();
+  }
+
+  @Test
+  void aDeletedSecretThatWasTheSecondFactorIsAProblem() {
+    String seed = "ds-auth-totp-shared-secret";
+    as(
+        admin,
+        modify(
+            "cn=schema",
+            "add: attributeTypes|attributeTypes: ( 1.2.3.4 NAME '" + seed + "' SUP description )"),
+        modify(ANN, "add: objectClass|objectClass: extensibleObject"),
+        modify(ANN, "add: %1$s|%1$s: JBSWY3DP".formatted(seed)));
+    as(job, modify(ANN, "replace: " + seed));
+    assertThat(undo()).singleElement().asString().startsWith("PROBLEM").contains(seed);
+  }
+
+  @Test
+  void aLaterResetIsKept() {
+    as(job, modify(ANN, "replace: userPassword|userPassword: stolen-one"));
+    as(admin, modify(ANN, "replace: userPassword|userPassword: her-new-secret"));
+    assertThat(undo()).singleElement().asString().contains("kept the change of userPassword");
+    assertThat(signsIn(ANN, "her-new-secret")).isTrue();
   }
 }

@@ -1,9 +1,5 @@
 package dev.ratchet.reconcile.undo;
 
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.schema.Rdn;
-import java.util.Map;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
@@ -12,6 +8,11 @@ import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.schema.Rdn;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,8 +26,7 @@ class ReferenceUndoTest extends UndoFixture {
   }
 
   private static String again(String dn, String attribute, String value) {
-    return modify(
-        dn, "delete: %1$s|%1$s: %2$s|-|add: %1$s|%1$s: %2$s".formatted(attribute, value));
+    return modify(dn, "delete: %1$s|%1$s: %2$s|-|add: %1$s|%1$s: %2$s".formatted(attribute, value));
   }
 
   @ParameterizedTest
@@ -38,7 +38,8 @@ class ReferenceUndoTest extends UndoFixture {
       case "replace" -> as(job, edit(ANN, "replace", "manager", BOSS));
       case "twice" ->
           as(job, edit(ANN, "delete", "manager", BOSS), edit(ANN, "add", "manager", BOSS));
-      case "again-and-more" -> as(job, again(ANN, "manager", BOSS), edit(ANN, "add", "manager", BOB));
+      case "again-and-more" ->
+          as(job, again(ANN, "manager", BOSS), edit(ANN, "add", "manager", BOB));
       case "again-and-gone" -> as(job, again(ANN, "manager", BOSS), delete(BOSS));
       default -> as(job, again(ANN, "manager", BOSS));
     }
@@ -123,10 +124,37 @@ class ReferenceUndoTest extends UndoFixture {
     passOnBoth(1000);
     assertThat(
             security
-                .write(job, new ParsedWrite.Undelete(east.entry("o=h").dn().child(Rdn.of("uid=boss")), id, Map.of(), true), WriteOptions.NONE)
+                .write(
+                    job,
+                    new ParsedWrite.Undelete(
+                        east.entry("o=h").dn().child(Rdn.of("uid=boss")), id, Map.of(), true),
+                    WriteOptions.NONE)
                 .join()
                 .saved())
         .isTrue();
     assertThat(undo()).containsExactly("UNDONE " + BOSS + ": deleted");
+  }
+
+  @Test
+  void anOwnerThatWasOlderThanItsEntryIsNotPutBack() {
+    String late = "uid=late,o=h";
+    as(admin, modify(NURSES, "add: owner|owner: " + late + "|owner: " + BOB), person(late));
+    as(job, modify(NURSES, "delete: owner"));
+    assertThat(undo()).anyMatch(line -> line.contains("left out 1 of owner"));
+    assertThat(east.values(NURSES, "owner")).containsExactly(BOB);
+  }
+
+  @Test
+  void aUrlReturnsWithTheNameOfItsBase() {
+    String group = "cn=all,o=h";
+    String url = "ldap:///ou=lab,o=h??one";
+    as(admin, "dn: " + group + "|objectClass: groupOfURLs|memberURL: " + url);
+    as(
+        job,
+        WritableStore.rename("ou=lab,o=h", "ou=ward", null),
+        modify(group, "replace: memberURL|memberURL: ldap:///o=h"));
+    assertThat(undo()).hasSize(2);
+    assertThat(east.values(group, "memberURL")).containsExactly(url);
+    assertThat(undo()).isEmpty();
   }
 }

@@ -7,11 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.directory.search.Access;
+import dev.ratchet.directory.search.Cursor;
+import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.write.fixture.TwoStores;
+import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
 import dev.ratchet.history.Page;
@@ -20,6 +25,7 @@ import dev.ratchet.model.Change;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.reconcile.api.Undoing;
 import dev.ratchet.reconcile.write.OperatorWrites;
+import dev.ratchet.schema.Filter;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.security.policy.Caller;
@@ -27,7 +33,9 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -178,5 +186,29 @@ abstract class UndoFixture extends TwoStores {
     } catch (LDAPException e) {
       throw new IllegalArgumentException(e);
     }
+  }
+
+  static Stream<Entry> entries(WritableStore server) {
+    Cursor cursor =
+        server.directory.search(
+            server.entry("o=h"), Scope.SUBTREE, Filter.Constant.TRUE, Access.ALL);
+    List<Entry> all = new ArrayList<>();
+    while (!cursor.done()) {
+      all.add(cursor.next());
+    }
+    return all.stream().filter(Objects::nonNull);
+  }
+
+  static List<String> shown(WritableStore server) {
+    return entries(server)
+        .map(entry ->
+            entry
+                + " "
+                + entry.uuid()
+                + Stream.of("uid", "ou", "cn", "uidNumber", "manager", "description", "member")
+                    .map(name -> server.values(entry, name).stream().sorted().toList())
+                    .toList())
+        .sorted()
+        .toList();
   }
 }

@@ -1,0 +1,117 @@
+package dev.ratchet.reconcile.undo;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An undo and what keeps an account from signing in. */
+class BarUndoTest extends UndoFixture {
+  @Test
+  void aResetDoesNotKeepAPermanentLockLifted() {
+    as(admin, modify(BOB, "add: pwdAccountLockedTime|pwdAccountLockedTime: 000001010000Z"));
+    as(job, modify(BOB, "delete: pwdAccountLockedTime"));
+    as(admin, modify(BOB, "replace: userPassword|userPassword: his-new-secret"));
+    assertThat(undo()).containsExactly("UNDONE " + BOB + ": set pwdAccountLockedTime");
+    assertThat(signsIn(BOB, "his-new-secret")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"|ratchetMaxIdle: 3601", "|ratchetMaxIdle: 0", ""})
+  void theDormantStayBarredWhenTheirLimitGoesBack(String limit) {
+    String policy = "cn=policy,cn=config";
+    String dee = "uid=dee,o=h";
+    as(
+        admin,
+        person(dee),
+        "dn: " + policy + "|objectClass: ratchetPolicy|ratchetMaxIdle: 3600|member: " + dee);
+    passOnBoth(200_000_000);
+    assertThat(signsIn(dee, "pw")).isFalse();
+    begin();
+    as(job, modify(policy, "replace: ratchetMaxIdle" + limit));
+    assertThat(undo()).singleElement().asString().startsWith("UNDONE");
+    assertThat(undo()).isEmpty();
+    assertThat(signsIn(dee, "pw")).isFalse();
+  }
+
+  @Test
+  void aDisableThatWasLiftedBeforeTheJobStaysLifted() {
+    save(
+        east,
+        modify(
+            BOB,
+            "add: objectClass|objectClass: extensibleObject|-|replace: userAccountControl|userAccountControl: 514"));
+    as(admin, modify(BOB, "replace: nsAccountLock"));
+    begin();
+    as(job, modify(BOB, "replace: userAccountControl|userAccountControl: 66048"));
+    assertThat(undo()).hasSize(1);
+    assertThat(east.values(BOB, "userAccountControl")).containsExactly("512");
+    assertThat(undo()).isEmpty();
+  }
+
+  @Test
+  void activeDirectorysAttributesGoBackWithTheStateThatTheyShow() {
+    List<String> views = List.of("userAccountControl", "accountExpires", "pwdLastSet");
+    List<List<String>> before = views.stream().map(name -> east.values(ANN, name)).toList();
+    as(
+        job,
+        modify(ANN, "replace: userAccountControl|userAccountControl: 66050"),
+        modify(ANN, "replace: accountExpires|accountExpires: 130000000000000000"),
+        modify(ANN, "replace: pwdLastSet|pwdLastSet: 0"));
+
+    assertThat(undo()).noneMatch(line -> line.startsWith("PROBLEM"));
+    assertThat(east.values(ANN, "userAccountControl")).containsExactly("514");
+    assertThat(run(false, true)).allMatch(line -> line.startsWith("UNDONE"));
+    assertThat(views.stream().map(name -> east.values(ANN, name))).isEqualTo(before);
+  }
+
+  @Test
+  void aLockThatTheJobLiftedComesBack() {
+    save(east, modify(CAT, "add: pwdAccountLockedTime|pwdAccountLockedTime: 000001010000Z"));
+    begin();
+    as(job, modify(CAT, "delete: pwdAccountLockedTime"));
+
+    assertThat(undo()).containsExactly("UNDONE " + CAT + ": set pwdAccountLockedTime");
+    assertThat(east.values(CAT, "pwdAccountLockedTime")).containsExactly("000001010000Z");
+  }
+
+  @Test
+  void noPasswordComesBackAndBarsGoOnlyWhenTold() {
+    save(
+        east,
+        modify(CAT, "add: nsAccountLock|nsAccountLock: TRUE"),
+        modify(BOB, "add: objectClass|objectClass: simpleSecurityObject"));
+    begin();
+    String reset = "replace: userPassword|userPassword: stolen-one";
+    as(
+        job,
+        modify(ANN, reset),
+        modify(BOB, reset),
+        modify(ANN, "add: nsAccountLock|nsAccountLock: TRUE"),
+        modify(CAT, "delete: nsAccountLock"));
+    assertThat(undo())
+        .contains(
+            "UNDONE " + ANN + ": voided userPassword", "UNDONE " + BOB + ": voided userPassword")
+        .anyMatch(line -> line.contains("--lift-bars"));
+    assertThat(east.values(ANN, "userPassword")).isEmpty();
+    assertThat(List.of("pw", "stolen-one", "{VOID}"))
+        .noneMatch(password ->
+            security
+                .bind(BOB, password.getBytes(UTF_8), "127.0.0.1")
+                .join()
+                .code()
+                .equals(ResultCode.SUCCESS));
+    assertThat(List.of(ANN, CAT))
+        .allMatch(dn -> east.values(dn, "nsAccountLock").equals(List.of("TRUE")));
+    assertThat(run(false, true)).contains("UNDONE " + ANN + ": set nsAccountLock");
+  }
+}

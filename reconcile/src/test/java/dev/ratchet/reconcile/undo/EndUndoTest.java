@@ -1,0 +1,93 @@
+package dev.ratchet.reconcile.undo;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.directory.write.fixture.WritableStore.delete;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.schema.Times;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An undo and memberships that end. */
+class EndUndoTest extends UndoFixture {
+  private String nurseForAnHour(String dn) {
+    return modify(
+        NURSES,
+        "add: member|member: %1$s|-|add: ratchetMemberEnd|ratchetMemberEnd: %2$s %1$s"
+            .formatted(dn, Times.text(east.core.timeMillis() + 3_600_000)));
+  }
+
+  @Test
+  void anEndThatHasYetToArriveOutlivesTheUndoOfTheGroupsFirst() {
+    as(job, nurseForAnHour(JOB));
+    exchange();
+    save(west, nurseForAnHour(BOB));
+    assertThat(undo()).hasSize(1);
+    exchange();
+    passOnBoth(7_200_000);
+    assertThat(east.values(NURSES, "member")).doesNotContain(BOB, JOB);
+  }
+
+  @Test
+  void aMemberWhoseEndHasPassedSinceIsNotPutBack() {
+    as(admin, nurseForAnHour(BOB));
+    as(job, modify(NURSES, "delete: member|member: " + BOB));
+    passOnBoth(7_200_000);
+    assertThat(undo())
+        .singleElement()
+        .asString()
+        .contains("left out " + BOB + ", whose time is up");
+    assertThat(east.values(NURSES, "ratchetMemberEnd")).isEmpty();
+    assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
+  }
+
+  @Test
+  void aRemovedMemberReturnsWithItsEnd() {
+    as(admin, nurseForAnHour(BOB));
+    List<String> ends = east.values(NURSES, "ratchetMemberEnd");
+    as(job, modify(NURSES, "delete: member|member: " + BOB));
+    assertThat(undo()).hasSize(1);
+    assertThat(east.values(NURSES, "ratchetMemberEnd")).isEqualTo(ends);
+    assertThat(undo()).isEmpty();
+    passOnBoth(7_200_000);
+    assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
+  }
+
+  @Test
+  void aRenewalIsTakenBack() throws InterruptedException {
+    as(admin, nurseForAnHour(BOB));
+    passOnBoth(7_200_000);
+    while (!east.values(NURSES, "ratchetMemberEnd").isEmpty()) {
+      Thread.sleep(5);
+    }
+    as(job, nurseForAnHour(BOB));
+    assertThat(undo()).hasSize(1);
+    assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
+    assertThat(undo()).isEmpty();
+  }
+
+  /** A server leaves the announcement of another's end to that one for half a second. */
+  @Test
+  void soIsOneThatCameBeforeTheEndWasAnnounced() {
+    millisBetweenWrites = 0;
+    passOnBoth(1000 - east.core.timeMillis() % 1000);
+    asAdminInWest(nurseForAnHour(BOB));
+    exchange();
+    passOnBoth(3_600_100);
+    assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
+    as(job, nurseForAnHour(BOB));
+    assertThat(undo()).hasSize(1);
+    assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
+    assertThat(undo()).isEmpty();
+  }
+
+  @Test
+  void aDeletedMemberKeepsItsEnd() {
+    as(job, nurseForAnHour(BOB));
+    as(admin, delete(BOB));
+    assertThat(undo()).singleElement().asString().contains("kept the end");
+    assertThat(east.values(NURSES, "ratchetMemberEnd")).hasSize(1);
+  }
+}

@@ -1,0 +1,147 @@
+package dev.ratchet.reconcile.undo;
+
+import static dev.ratchet.directory.write.fixture.WritableStore.ADMIN;
+import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.directory.request.Requester;
+import dev.ratchet.directory.request.WriteOptions;
+import dev.ratchet.reconcile.write.OperatorWrites;
+import dev.ratchet.security.Security;
+import dev.ratchet.security.hashing.SiteHelp;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** An undo keeps what others have written, whenever that arrives. */
+class OthersChangesUndoTest extends UndoFixture {
+  @Test
+  void nothingIsDeletedWhileASiteIsUnheard() {
+    String dee = "uid=dee,o=h";
+    as(job, person(dee));
+    heardEverySite = false;
+    assertThat(undo()).anyMatch(line -> line.startsWith("PROBLEM " + dee + ": not deleted"));
+    assertThat(signsIn(dee, "pw")).isFalse();
+    heardEverySite = true;
+    assertThat(undo()).containsExactly("UNDONE " + dee + ": deleted");
+  }
+
+  @Test
+  void othersLaterChangesAreKeptAndListed() {
+    as(
+        job,
+        modify(ANN, "replace: sn|sn: Bad|-|add: mail|mail: bad@h|-|replace: cn|cn: Bad"),
+        modify(BOB, "replace: sn|sn: Bad"));
+    as(
+        admin,
+        modify(ANN, "replace: sn|sn: Good|-|add: mail|mail: good@h"),
+        modify(BOB, "replace: sn|sn: Good"));
+    as(job, modify(BOB, "replace: sn|sn: Worse"));
+    assertThat(undo())
+        .satisfiesExactly(
+            line ->
+                assertThat(line).startsWith("LEFT " + ANN + ": kept the change of sn by " + ADMIN),
+            line -> assertThat(line).startsWith("LEFT " + BOB),
+            line -> assertThat(line).isEqualTo("UNDONE " + ANN + ": set cn, mail"),
+            line -> assertThat(line).isEqualTo("UNDONE " + BOB + ": set sn"));
+    assertThat(Stream.of("sn", "mail", "cn").flatMap(name -> east.values(ANN, name).stream()))
+        .containsExactly("Good", "good@h", "Some One");
+    assertThat(east.values(BOB, "sn")).containsExactly("Good");
+  }
+
+  @Test
+  void aWriteThatHasYetToArriveBeatsTheUndo() {
+    as(job, modify(ANN, "replace: sn|sn: Bad"), modify(NURSES, "add: member|member: " + BOB));
+    exchange();
+    save(
+        west,
+        modify(ANN, "replace: sn|sn: Good"),
+        modify(NURSES, "delete: member|member: " + BOB),
+        modify(NURSES, "add: member|member: " + BOB));
+    assertThat(undo()).hasSize(2);
+    exchange();
+    assertThat(east.values(ANN, "sn")).containsExactly("Good");
+    assertThat(east.values(NURSES, "member")).contains(BOB);
+  }
+
+  @Test
+  void aWriteInACutOffSiteBeatsTheUndoThoughTheJobWentOnAfterIt() {
+    heardEverySite = false;
+    as(job, modify(ANN, "replace: sn|sn: Bad"), modify(NURSES, "add: member|member: " + BOB));
+    passOnBoth(1000);
+    save(west, modify(ANN, "replace: sn|sn: Good"), modify(NURSES, "add: member|member: " + BOB));
+    as(
+        job,
+        modify(ANN, "add: objectClass|objectClass: shadowAccount|-|add: shadowMax|shadowMax: 1"),
+        modify(ANN, "add: objectClass|objectClass: simpleSecurityObject"),
+        modify(ANN, "replace: cn|cn: Bad"),
+        modify(NURSES, "add: member|member: " + JOB));
+
+    assertThat(undo()).hasSize(2).allMatch(line -> line.startsWith("UNDONE"));
+    exchange();
+
+    assertThat(east.values(ANN, "sn")).containsExactly("Good");
+    assertThat(east.values(ANN, "cn")).containsExactly("Some One");
+    assertThat(east.values(ANN, "objectClass")).doesNotContain("shadowAccount");
+    assertThat(east.values(NURSES, "member")).contains(BOB).doesNotContain(JOB);
+  }
+
+  @Test
+  void aRunAfterTheHealBringsBackWhatTheJobHadBeatenUnseen() throws LDAPException {
+    try (Security far = new Security(west.directory, west.writer, west.core, SiteHelp.NONE, null)) {
+      OperatorWrites lee = new OperatorWrites(far, far.operator(), Requester.STEADFAST, "lee@desk");
+      assertThat(
+              lee.write(west.parse(modify(ANN, "replace: sn|sn: Good")), WriteOptions.NONE).saved())
+          .isTrue();
+    }
+    as(job, modify(ANN, "replace: sn|sn: Bad"));
+    assertThat(undo()).hasSize(1);
+    exchange();
+
+    assertThat(undo()).containsExactly("UNDONE " + ANN + ": set sn");
+    assertThat(east.values(ANN, "sn")).containsExactly("Good");
+  }
+
+  @Test
+  void aCorrectionByDeleteAndAddHasTheLastWord() {
+    as(job, modify(ANN, "replace: sn|sn: Bad"));
+    as(admin, modify(ANN, "delete: sn|sn: Bad|-|add: sn|sn: Good"));
+
+    assertThat(undo()).singleElement().asString().contains("kept the change of sn");
+    assertThat(east.values(ANN, "sn")).containsExactly("Good");
+  }
+
+  @Test
+  void aWriteBetweenThePlanAndItsStepIsKept() {
+    as(job, modify(ANN, "replace: sn|sn: Bad|-|replace: cn|cn: Bad"));
+    beforeWrite =
+        () -> {
+          beforeWrite = () -> {};
+          as(admin, modify(ANN, "replace: sn|sn: Good"));
+        };
+    assertThat(run(false, false)).contains("UNDONE " + ANN + ": set cn");
+    assertThat(east.values(ANN, "sn")).containsExactly("Good");
+  }
+
+  @Test
+  void anEntryWithAChangeThatTheHistoryLacksIsLeftAlone() {
+    as(job, modify(ANN, "replace: sn|sn: Bad"));
+    history.catchUp();
+    records = false;
+    as(admin, modify(ANN, "replace: sn|sn: Good"));
+    assertThat(undo()).containsExactly("PROBLEM " + ANN + ": " + UndoWrites.UNKNOWN_CHANGE);
+  }
+
+  @Test
+  void anAddedEntryThatSomeoneUsesStaysWithoutItsPassword() {
+    String dee = "uid=dee," + ICU;
+    as(job, person(dee));
+    as(admin, modify(NURSES, "add: member|member: " + dee));
+    assertThat(undo()).hasSize(2).contains("UNDONE " + dee + ": voided userPassword");
+    assertThat(east.values(dee, "sn")).isNotEmpty();
+  }
+}
