@@ -8,6 +8,7 @@ import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,6 +32,20 @@ class AllRevertedHistoriesTest {
     story.server("B").reopen();
     story.until(() -> story.cluster.living().stream().allMatch(Machine::serving));
     story.save("A");
+  }
+
+  @Test
+  void aSessionGoesWithWhatTheOperatorGivesUp() {
+    Story story = Story.of(3);
+    Map<Machine, DiskImage> snapshots = snapshots(story);
+    SimSession session = story.cluster.newSession();
+    story.save("A", session, SimEdit.Kind.MODIFY);
+    story.settle();
+
+    snapshots.forEach(story.cluster::revert);
+    story.settle();
+
+    assertThat(session.issuer()).isNull();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.ratchet.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.simulator.Mutant.Patch;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,13 +20,22 @@ abstract class BrokenRules {
   DynamicTest rule(String rule, String checker, String story, Patch... patches) {
     return DynamicTest.dynamicTest(
         rule,
-        () -> {
-          Mutant mutant =
-              new Mutant(List.of(patches), Files.createTempDirectory(scratch, "mutant"));
-          int dot = story.indexOf('.');
-          assertThat(mutant.verdictOn(story.substring(0, dot), story.substring(dot + 1)))
-              .as("without the rule that " + rule)
-              .startsWith(checker);
-        });
+        () ->
+            assertThat(verdict(story, patches))
+                .as("without the rule that " + rule)
+                .startsWith(checker));
+  }
+
+  /** The control for a patch that only sets the scene. */
+  DynamicTest holds(String story, Patch... patches) {
+    return DynamicTest.dynamicTest(
+        story, () -> assertThat(verdict(story, patches)).isEqualTo(Mutant.NO_VIOLATION));
+  }
+
+  private String verdict(String story, Patch... patches)
+      throws IOException, ReflectiveOperationException {
+    Mutant mutant = new Mutant(List.of(patches), Files.createTempDirectory(scratch, "mutant"));
+    int dot = story.indexOf('.');
+    return mutant.verdictOn(story.substring(0, dot), story.substring(dot + 1));
   }
 }

@@ -11,6 +11,7 @@ import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +42,26 @@ class HungDiskHistoriesTest {
     assertThat(writeAt(story, others)).allMatch(SimRequest::succeeded);
     story.seconds(30);
     assertThat(story.members(hung)).contains(hung);
+    story.settle();
+  }
+
+  @Test
+  void aSlowStoreThatIsTakenForHungIsAMemberAgainOnceItsBatchIsOver() {
+    Story story = Story.inSites(4, 2);
+    story.seconds(15);
+    story.server("C").setApplyRate(1);
+    List<SimRequest> batch =
+        Stream.generate(() -> story.send("A", SimEdit.Kind.MODIFY)).limit(15).toList();
+
+    story.seconds(5);
+    assertThat(batch).allMatch(SimRequest::succeeded);
+    assertThat(story.members("A")).isEqualTo("A");
+    story.read("C");
+
+    story.server("C").setApplyRate(1000);
+    story.seconds(30);
+    assertThat(story.members("A")).isEqualTo("AC");
+    assertThat(story.read("C").succeeded()).isTrue();
     story.settle();
   }
 

@@ -61,6 +61,23 @@ class LayerHistoriesTest {
   }
 
   @Test
+  void suchARepairLeavesOutTheIntentsThatWereEnacted() {
+    Story story = Story.of(5, SMALL_BACKLOGS);
+    DiskImage backup = story.snapshot("A");
+    beginFetch(story);
+    story.settle();
+    Fact conditional = story.save("E", new SimSession(), SimEdit.Kind.CONDITIONAL);
+    story.seconds(10);
+
+    List.of("A", "B", "C", "D", "E").forEach(server -> story.server(server).crash());
+    story.server("E").findDamage(EnumSet.of(Damage.STORE), 0);
+    story.revert("A", backup);
+    story.until(() -> !story.server("E").awaitsRepair());
+
+    assertThat(story.server("E").held().get(conditional.index())).isTrue();
+  }
+
+  @Test
   void layersThatDoNotReachBackFarEnoughAreNotMounted() {
     Story story = Story.of(5, SHORT_RETENTION, FEW_LAYERS);
     List<Fact> missed = leaveBehind(story);

@@ -4,6 +4,7 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Room;
@@ -11,6 +12,7 @@ import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +38,30 @@ class LeaseHistoriesTest {
     }
     assertThat(delayed).isEqualTo(1);
     story.settle();
+  }
+
+  @Test
+  void aServerThatIsLeftOutAsksNoMateTwiceForOneRead() {
+    Story large = Story.of(12);
+    large.server("C").slowSyncs(300 * MILLISECOND);
+    writeAtAAndReadAt(large, "C");
+    AtomicInteger asks = new AtomicInteger();
+    large.cluster.world.wires.tap((from, _, message, _) -> {
+      if (from.equals(large.server("C")) && message instanceof Message.LeaseAsk) {
+        asks.incrementAndGet();
+      }
+    });
+    int mates = 11;
+
+    for (int i = 0; i < 50; i++) {
+      assertThat(large.read("C").succeeded()).isTrue();
+    }
+    assertThat(asks).hasValueBetween(50, 50 * mates);
+
+    asks.set(0);
+    List<SimRequest> together = Stream.generate(() -> large.send("C", null)).limit(50).toList();
+    large.until(() -> together.stream().allMatch(SimRequest::succeeded));
+    assertThat(asks).as("reads that come together share their asks").hasValueBetween(1, mates);
   }
 
   @Test

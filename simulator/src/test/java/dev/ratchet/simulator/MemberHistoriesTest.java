@@ -390,8 +390,11 @@ class MemberHistoriesTest {
   void aServerThatMissedAWholeListCountsNoLeaseOfThoseThatSawIt() {
     Story story = rested(Story.inSites(9, 3));
     story.server("D").setApplyRate(1);
+    // Each fills a batch, so D's store lags for a minute and is never silent as a hung one is.
     for (int i = 0; i < 60; i++) {
-      story.save("A");
+      SimRequest large =
+          story.cluster.send(story.server("A"), new SimSession(), SimEdit.Kind.MODIFY, 1 << 20);
+      story.until(large::succeeded);
     }
     story.seconds(1);
     story.network("ABCDEFHI G");

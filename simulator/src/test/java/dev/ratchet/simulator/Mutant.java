@@ -26,6 +26,8 @@ import javax.tools.ToolProvider;
  * compiled here and loaded by this class loader, so production code needs no switch.
  */
 final class Mutant extends ClassLoader {
+  static final String NO_VIOLATION = "no checker failed";
+
   private static final List<Path> SOURCES =
       List.of(Path.of("../replication/src/main/java"), Path.of("src/main/java"));
 
@@ -62,7 +64,7 @@ final class Mutant extends ClassLoader {
     method.setAccessible(true);
     try {
       method.invoke(constructor.newInstance());
-      return "no checker failed";
+      return NO_VIOLATION;
     } catch (InvocationTargetException e) {
       if (!e.getCause().getClass().getName().equals(Violation.class.getName())) {
         throw new AssertionError("the story failed before any checker did", e.getCause());

@@ -543,7 +543,7 @@ class OwnerHistoriesTest {
                     && Control.decode(change.payload()) instanceof Control.Intent intent
                     && intent.change().stamp().equals(write.change().stamp()))
             .findFirst()
-            .orElseThrow()
+            .orElse(write.change())
             .origin();
     return Stream.of("A", "B", "C", "D", "E")
         .filter(server -> story.server(server).serving() && story.status(server).run().equals(run))

@@ -8,6 +8,7 @@ import dev.ratchet.replication.port.Remains;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.CountedHead;
 import dev.ratchet.replication.record.LayerOffer;
+import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.replication.record.Mount;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -59,12 +60,9 @@ final class SalvagedMount {
     boolean exact =
         layers.stream()
             .allMatch(layer -> layer.head().isCoveredBy(origin -> gain.head(origin).usn()));
-    LayerHead.Builder thinned = new LayerHead.Builder();
-    thinned.add(new LayerHead(List.of(), gain.controls));
-    List<Change> controls = thinned.build().controls();
-    return exact && !ranges.isEmpty()
-        ? new Mount(layers.stream().map(LayerOffer.Layer::file).toList(), ranges, controls)
-        : null;
+    List<LayerRef> files = layers.stream().map(LayerOffer.Layer::file).toList();
+    LayerHead thinned = LayerHead.EMPTY.then(new Mount(files, ranges, gain.controls).head());
+    return exact && !ranges.isEmpty() ? new Mount(files, ranges, thinned.controls()) : null;
   }
 
   private void add(Batch batch) {

@@ -77,9 +77,11 @@ public final class SavedInTwoSites implements Observer {
 
   @Override
   public void durable(Machine machine, Fact fact) {
-    String first = firstSite.computeIfAbsent(fact.index(), _ -> machine.site());
-    if (!first.equals(machine.site()) && !inTwoSites.get(fact.index())) {
-      troubles.crossedFrom(first);
+    String first = firstSite.putIfAbsent(fact.index(), machine.site());
+    if (first == null) {
+      troubles.syncedFirstIn(machine.site(), fact.index());
+    } else if (!first.equals(machine.site()) && !inTwoSites.get(fact.index())) {
+      troubles.crossedFrom(first, fact.index());
       inTwoSites.set(fact.index());
     }
   }
@@ -173,9 +175,13 @@ public final class SavedInTwoSites implements Observer {
     }
   }
 
-  /** Whether just a whole site was lost, and it had shown nothing that was not in another. */
+  /**
+   * Whether just one of several sites was lost, and it had shown nothing that was not in another.
+   */
   public boolean lostNothing() {
-    return everyShowBound && envelope.lostTogether(lostSite);
+    boolean another =
+        world.machines().stream().anyMatch(it -> !it.dead() && !lostSite.contains(it));
+    return another && everyShowBound && envelope.lostTogether(lostSite);
   }
 
   private void require(BitSet saved, Machine machine) {

@@ -8,6 +8,7 @@ import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.World;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,7 +37,10 @@ final class Troubles {
   /** When another site last synced a change that each site had synced first. */
   private final Map<String, Long> crossedAt = new HashMap<>();
 
-  /** The same as the trouble began, but no earlier than the fault that led up to it. */
+  /** When each site synced the changes that no other site has, by their facts, oldest first. */
+  private final Map<String, Map<Integer, Long>> uncrossed = new HashMap<>();
+
+  /** Since when each site's changes had waited in vain as the trouble began. */
   private final Map<String, Long> silentSince = new HashMap<>();
 
   private long faultlessAt;
@@ -54,7 +58,7 @@ final class Troubles {
     noteAnnounced(now);
     if (world.wires.hasCuts() || hasLostTooMany()) {
       if (beganAt == NONE) {
-        crossedAt.forEach((site, at) -> silentSince.put(site, Math.max(at, faultlessAt)));
+        noteSilence();
       }
       beganAt = Math.min(beganAt, Math.min(now - LOOK, world.wires.wanDeadSince()));
       lastAt = now;
@@ -63,6 +67,18 @@ final class Troubles {
     }
     world.machines().forEach(machine -> longest.put(machine.site(), longest(machine.site())));
     world.scheduler.after(LOOK, this::look);
+  }
+
+  private void noteSilence() {
+    silentSince.clear();
+    crossedAt.forEach((site, at) -> {
+      long oldest = uncrossedOf(site).values().stream().findFirst().orElse(NONE);
+      silentSince.put(site, Math.max(oldest, Math.max(at, faultlessAt)));
+    });
+  }
+
+  private Map<Integer, Long> uncrossedOf(String site) {
+    return uncrossed.computeIfAbsent(site, _ -> new LinkedHashMap<>());
   }
 
   private void noteAnnounced(long now) {
@@ -98,13 +114,19 @@ final class Troubles {
                 && core.status().voters().contains(mate.address()));
   }
 
-  void crossedFrom(String site) {
+  void syncedFirstIn(String site, int fact) {
+    uncrossedOf(site).put(fact, world.scheduler.now());
+  }
+
+  void crossedFrom(String site, int fact) {
+    uncrossedOf(site).remove(fact);
     crossedAt.put(site, world.scheduler.now());
   }
 
   /**
    * How long the present trouble has lasted, with the time to recover from it. A lesser fault that
-   * runs into it counts from the site's last change that crossed.
+   * runs into it counts from the site's oldest change that had not crossed, but from no earlier
+   * than that fault, or than the last change that did cross. An idle site has no such excuse.
    */
   long duration(String site) {
     return beganAt == NONE
@@ -121,5 +143,6 @@ final class Troubles {
   void forget() {
     beganAt = NONE;
     longest.clear();
+    uncrossed.clear();
   }
 }

@@ -135,11 +135,6 @@ final class SimStore implements Store {
   }
 
   private void start() {
-    // A store that takes seconds over a few changes tells of each, or it could as well be hung.
-    for (; heldBack > 1 && process.machine.microsPerApplied >= Scheduler.SECOND; heldBack--) {
-
-      process.startApply(new Input.Applied(requestedUsn - heldBack + 1), 1);
-    }
     outstanding.add(requestedUsn);
     process.startApply(new Input.Applied(requestedUsn), heldBack);
     heldBack = 0;
@@ -147,7 +142,7 @@ final class SimStore implements Store {
   }
 
   void finishApply(long usn) {
-    outstanding.remove(usn);
+    outstanding.remove();
     advanceTo(usn);
   }
 
