@@ -8,4 +8,4 @@
 
 **Fix.** The owner's writes are [dated](../one-date-for-a-write.md) only from format 5 on.
 
-**Test.** `LateWritesTest.beforeTheFifthFormatThoseAheadInTheOwnersQueueAreNotNewer`.
+**Test.** `OvertakenWritesTest.beforeTheFifthFormatThoseAheadInTheOwnersQueueAreNotNewer`.

@@ -8,7 +8,7 @@
 
 **Fix.** For each entry that the change deletes it judges every stamp: attributes, members and memberships.
 
-**Test.** `LateWritesTest.aDeleteDestroysNoNewerWrite`.
+**Test.** `LateDeletesTest.aDeleteDestroysNoNewerWrite`.
 
 **Cost.** Such a delete of a group that was edited around the freeze lists its members on the replica's thread. It was not timed.
 

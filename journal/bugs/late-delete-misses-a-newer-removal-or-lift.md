@@ -8,7 +8,7 @@
 
 **Fix.** A stamp's time counts too. A group whose last change is in the freeze's second or later is not deleted, unless a stamp or this server's own earlier write explains that second.
 
-**Test.** `LateWritesTest.aNewerWriteCountsThoughItKeptItsVersion` and `aGroupIsNotDeletedAfterANewerRemovalOfAMember`.
+**Test.** `LateDeletesTest.aNewerWriteCountsThoughItKeptItsVersion` and `aGroupIsNotDeletedAfterANewerRemovalOfAMember`.
 
 **Cost.** A removal in the same second just before the freeze refuses the delete too.
 

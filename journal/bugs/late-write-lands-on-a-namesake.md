@@ -8,6 +8,6 @@
 
 **Fix.** It also judges the name of the target, of its new parent, of each entry that a new value names, and of those above them, if that name has changed hands since the freeze began. A first fix judged only the target and new members, and so missed an `owner`, a `manager` and a unit.
 
-**Test.** `LateWritesTest.noneLandsOnANewerNamesake` and `norOnOneWhoseUnitHasTakenAnothersName`.
+**Test.** `LateNamesTest.noneLandsOnANewerNamesake` and `norOnOneWhoseUnitHasTakenAnothersName`.
 
 **Left.** Nothing is judged before format 3, which has no record of former names.

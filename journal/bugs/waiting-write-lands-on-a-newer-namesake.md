@@ -8,4 +8,4 @@
 
 **Fix.** So are the names by which it finds its entry, its parent and its values, as after a freeze.
 
-**Test.** `LateWritesTest.aNamesakeOvertakesAWriteThatNamesIt`.
+**Test.** `OvertakenWritesTest.aNamesakeOvertakesAWriteThatNamesIt`.

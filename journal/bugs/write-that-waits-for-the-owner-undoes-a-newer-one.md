@@ -8,4 +8,4 @@
 
 **Fix.** The write's [one date](../one-date-for-a-write.md) goes with it to the owner. Only the attributes whose values a condition tests are exempt.
 
-**Test.** `WaitingWriteTest.norDoesOneThatWaitsForTheOwner`, and `LateWritesTest.anIncrementFollowsANewerValueButExcusesNoOtherEdit`.
+**Test.** `WaitingWriteTest.norDoesOneThatWaitsForTheOwner`, and `OvertakenWritesTest.anIncrementFollowsANewerValueButExcusesNoOtherEdit`.

@@ -8,4 +8,4 @@
 
 **Fix.** On such a server a gap of 20 ms, which is one missed tick, is a short stall for the writes that arrived by its end. The tick went from 20 ms to 10 ms. A shorter freeze still goes unnoticed.
 
-**Test.** `LateWritesTest.onALateServerAMereGapIsAStall`.
+**Test.** `ShortStallsTest.onALateServerAMereGapIsAStall`.

@@ -10,6 +10,7 @@ import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.load.Loader;
 import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.directory.write.Pauses;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.ldap.capacity.ClientMemory;
 import dev.ratchet.ldap.settings.LdapSettings;
@@ -30,6 +31,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A small real directory behind a real front end. User i has the password "secret-i". */
 public final class Clinic implements AutoCloseable {
@@ -49,7 +51,7 @@ public final class Clinic implements AutoCloseable {
   public final LdapServer server;
 
   public Clinic(Path home) throws Exception {
-    this(home, new LdapSettings(ANY_PORT, null, null, 2, Limits.DEFAULTS));
+    this(home, plainSettings());
   }
 
   Clinic(Path home, LdapSettings settings) throws Exception {
@@ -57,15 +59,32 @@ public final class Clinic implements AutoCloseable {
   }
 
   public Clinic(Path home, LdapSettings settings, ClientMemory memory) throws Exception {
+    this(home, settings, memory, null);
+  }
+
+  /** Its writer sees the stalls that those clocks show, however busy the host is. */
+  Clinic(Path home, Pauses pauses) throws Exception {
+    this(home, plainSettings(), new ClientMemory(256 << 20), pauses);
+  }
+
+  private Clinic(Path home, LdapSettings settings, ClientMemory memory, @Nullable Pauses pauses)
+      throws Exception {
     load(home.resolve("store"));
     directory = Directory.open(home.resolve("store"), StoreSettings.forMemory(32 << 20));
     replica = new LoneReplica(directory);
     directory.published().commonUsn = replica::commonUsn;
-    writer = new Writer(directory, replica, ReadAccess::secret);
+    writer =
+        pauses == null
+            ? new Writer(directory, replica, ReadAccess::secret)
+            : new Writer(directory, replica, ReadAccess::secret, pauses);
     security = new Security(directory, writer, replica, SiteHelp.NONE, home.resolve("audit.log"));
     replica.journaled = writer::journaled;
     server = new LdapServer(settings, memory);
     open();
+  }
+
+  private static LdapSettings plainSettings() {
+    return new LdapSettings(ANY_PORT, null, null, 2, Limits.DEFAULTS);
   }
 
   public static String user(int number) {

@@ -16,6 +16,7 @@ import dev.ratchet.directory.request.ServerWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.storage.StoreClosedException;
+import dev.ratchet.directory.write.Departures;
 import dev.ratchet.directory.write.MemberExpiry;
 import dev.ratchet.directory.write.Pauses;
 import dev.ratchet.directory.write.Rehearsal;
@@ -156,6 +157,10 @@ public final class Security implements AutoCloseable {
 
   public CodeUses codeUses() {
     return authenticator.codeUses;
+  }
+
+  public Departures departures() {
+    return writer.departures();
   }
 
   public Pauses pauses() {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     It needs format 5.
  * @param wholeSets the sets, stored by value, that it replaced, and members that it edited on a
  *     condition on them. No stamp shows a waiting write that these are newer. It needs format 5.
+ * @param forwardId the name that the request had from the server that passed it to the owner, or 0.
+ *     It needs format 5.
  * @param kept by its first operation
  */
 public record Provenance(
@@ -22,9 +24,10 @@ public record Provenance(
     List<Overwritten> overwritten,
     long waitedMillis,
     List<String> wholeSets,
+    long forwardId,
     KeptValues kept) {
   public Provenance(Author author, String server, List<Overwritten> overwritten) {
-    this(author, server, overwritten, 0, List.of(), KeptValues.NONE);
+    this(author, server, overwritten, 0, List.of(), 0, KeptValues.NONE);
   }
 
   /**
@@ -68,6 +71,7 @@ public record Provenance(
                 each.list(Provenance::readPrior))),
         in.hasMore() ? in.varLong() : 0,
         in.hasMore() ? in.texts() : List.of(),
+        in.hasMore() ? in.varLong() : 0,
         in.hasMore() ? KeptValues.read(in) : KeptValues.NONE);
   }
 
@@ -92,7 +96,7 @@ public record Provenance(
       out.list(each.edits, Provenance::writePrior);
     }
     if (needsFifthFormat()) {
-      out.varLong(waitedMillis).texts(wholeSets);
+      out.varLong(waitedMillis).texts(wholeSets).varLong(forwardId);
     }
     if (!kept.equals(KeptValues.NONE)) {
       kept.write(out);
@@ -101,7 +105,10 @@ public record Provenance(
   }
 
   boolean needsFifthFormat() {
-    return waitedMillis != 0 || !wholeSets.isEmpty() || !kept.equals(KeptValues.NONE);
+    return waitedMillis != 0
+        || !wholeSets.isEmpty()
+        || forwardId != 0
+        || !kept.equals(KeptValues.NONE);
   }
 
   private static void writePrior(Prior prior, ByteWriter out) {

@@ -71,6 +71,14 @@ public interface Requester {
     return this;
   }
 
+  /**
+   * Names a write that another server has passed to the owner, or is 0. Its change repeats this, so
+   * that the sender can tell its own clients' changes from their rivals.
+   */
+  default long forwardId() {
+    return 0;
+  }
+
   /** The write has read an entry of this size, and keeps it. Throws if that is too much now. */
   default void hold(int entryBytes) throws LDAPException {}
 

@@ -380,7 +380,13 @@ final class Attempt implements Write {
               : Payload.encode(
                   ops,
                   new Provenance(
-                      author, writer.serverName(), overwritten, waitedMillis, wholeSets, kept));
+                      author,
+                      writer.serverName(),
+                      overwritten,
+                      waitedMillis,
+                      wholeSets,
+                      job.options().requester().forwardId(),
+                      kept));
       if (payload.length <= ChangeSize.MAX_BYTES) {
         return payload;
       }

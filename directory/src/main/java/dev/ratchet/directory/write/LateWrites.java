@@ -6,6 +6,8 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.ChangeSize;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
+import dev.ratchet.directory.change.PlainOp;
+import dev.ratchet.directory.change.Provenance;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.model.Change;
@@ -14,7 +16,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +71,8 @@ final class LateWrites {
     LONG
   }
 
+  final ForwardIds forwardIds;
+
   private final Pauses pauses;
   private final ReplicaHandle replica;
   private final Rivalry rivalry;
@@ -85,6 +91,7 @@ final class LateWrites {
     this.pauses = pauses;
     this.replica = replica;
     rivalry = new Rivalry(directory);
+    forwardIds = new ForwardIds(replica);
   }
 
   void journaled(long usn, Change change) {
@@ -92,11 +99,18 @@ final class LateWrites {
       if (change.payload().length > MOST_NOTED_BYTES) {
         touches.addEverything(usn, stampedFor);
       } else {
+        Object connection = forwarderOf(change) instanceof Object sender ? sender : stampedFor;
         rivalry.touchedBy(
-            Payload.decode(change.payload()), key -> touches.add(key, usn, stampedFor));
+            Payload.decode(change.payload()), key -> touches.add(key, usn, connection));
       }
     }
     stampedFor = null;
+  }
+
+  private @Nullable Object forwarderOf(Change change) {
+    return Payload.provenance(change.payload(), new PlainOp()) instanceof Provenance said
+        ? forwardIds.connectionOf(said.forwardId())
+        : null;
   }
 
   void journaledInBulk(long lastUsn) {
@@ -120,12 +134,32 @@ final class LateWrites {
 
   /** Comes after {@link #catchUpFor} in the same check. */
   void requireNoRival(WriteJob job, List<Op> ops) throws Refusal {
+    if (mayHaveRival(job, () -> rivalry.reliedOnBy(ops, job.update().mods()))) {
+      throw Requester.waitedThroughPause();
+    }
+  }
+
+  /**
+   * The same for a write that the owner is to make. One that leaves is a rival from now on, since
+   * its change would come too late to stop another that has waited through the same stall.
+   */
+  boolean letsLeave(WriteJob job, Rivalry.Outline outline, long nextUsn) {
+    if (mayHaveRival(job, outline::reliedOn)) {
+      return false;
+    }
+    if (isNoting(nextUsn - 1)) {
+      Object connection = job.options().requester().connection();
+      outline.touched().forEach(key -> touches.add(key, nextUsn, connection));
+    }
+    return true;
+  }
+
+  private boolean mayHaveRival(WriteJob job, Supplier<Set<ReadKey>> reliedOn) {
     List<Stall> waited = waitedThrough(job);
     if (waited.isEmpty()) {
-      return;
+      return false;
     }
     Requester requester = job.options().requester();
-
     boolean unproven =
         (forgottenNanos.isPresent() && precedes(job, forgottenNanos.getAsLong()))
             || waited.stream().anyMatch(stall -> !stall.caughtUp.getNow(false));
@@ -135,13 +169,11 @@ final class LateWrites {
             .mapToLong(Stall::usn)
             .min()
             .orElse(Long.MAX_VALUE);
-    if (unproven
-        || rivalry.reliedOnBy(ops, job.update().mods()).stream()
+    return unproven
+        || reliedOn.get().stream()
             .anyMatch(key ->
                 touches.byOtherServersSince(key, waited.getFirst().usn)
-                    || touches.byOthersSince(key, longUsn, requester.connection()))) {
-      throw Requester.waitedThroughPause();
-    }
+                    || touches.byOthersSince(key, longUsn, requester.connection()));
   }
 
   private List<Stall> waitedThrough(WriteJob job) {

@@ -5,6 +5,7 @@ import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
@@ -12,7 +13,9 @@ import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Types;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +31,12 @@ import java.util.stream.Stream;
 final class Rivalry {
   /** Every change touches it. A delete that does not list its entries relies on it. */
   private static final ReadKey ANY_ENTRY = ReadKey.contents(EntryId.NONE);
+
+  /** Every change touches it that may make a name mean another entry. */
+  private static final ReadKey ANY_PLACE = ReadKey.part(EntryId.NONE, "any place");
+
+  /** The keys of a write that has no plan here. They are coarser than its operations' would be. */
+  record Outline(Set<ReadKey> reliedOn, Set<ReadKey> touched) {}
 
   /** Additions give the same values in any order, and so do removals. */
   private enum Effect {
@@ -67,6 +76,7 @@ final class Rivalry {
       keys.accept(ReadKey.contents(op.id()));
       if (!(op instanceof Op.Modify)) {
         keys.accept(ReadKey.place(op.id()));
+        keys.accept(ANY_PLACE);
       }
       names(op, keys);
       for (Edit edit : op instanceof Op.Add ? List.<Edit>of() : edits(op)) {
@@ -113,6 +123,38 @@ final class Rivalry {
           .forEach(rival -> keys.add(attribute(ops.getFirst().id(), mod.attr().name(), rival)));
     }
     return keys;
+  }
+
+  Outline outline(ParsedWrite update, boolean treeDelete) {
+    Set<ReadKey> reliedOn = new HashSet<>();
+    Set<ReadKey> own = new HashSet<>();
+    boolean adds = update instanceof ParsedWrite.Add;
+    if (directory.get(adds ? update.dn().parent() : update.dn()) instanceof Entry found) {
+      path(found.id(), reliedOn);
+      own.addAll(
+          adds
+              ? List.of(ReadKey.name(found.id(), update.dn().rdn().normalized()))
+              : List.of(ReadKey.contents(found.id()), ReadKey.place(found.id())));
+    } else {
+      own.add(ANY_PLACE);
+    }
+    if (update.mods().isEmpty() || update.mods().stream().anyMatch(Rivalry::namesEntries)) {
+      own.add(ANY_PLACE);
+    }
+    if (treeDelete || update instanceof ParsedWrite.Renumber) {
+      own.add(ANY_ENTRY);
+    }
+    reliedOn.addAll(own);
+    own.add(ANY_ENTRY);
+    return new Outline(reliedOn, own);
+  }
+
+  private static boolean namesEntries(Mod mod) {
+    AttributeType type = mod.attr().type();
+    return type.holdsNames()
+        || MemberKind.of(type.name()) != null
+        || type.equals(Types.MEMBER_END)
+        || type.equals(BoundUrls.ATTR.type());
   }
 
   /** The stamps of the names by which a write has found its entry, its parent and its values. */

@@ -60,6 +60,7 @@ public final class Writer implements AutoCloseable {
   private final LargeWritePace largeWrites = new LargeWritePace(System::nanoTime);
   private final EntryTurns turns = new EntryTurns();
   private final LateWrites lateWrites;
+  private final Departures departures;
   private final WriteDates dates = new WriteDates();
   private final Queue<Held> held = new ConcurrentLinkedQueue<>();
   private final Object startingHeld = new Object();
@@ -93,6 +94,7 @@ public final class Writer implements AutoCloseable {
     this.replica = replica;
     this.pauses = pauses;
     this.lateWrites = new LateWrites(pauses, replica, directory);
+    this.departures = new Departures(directory, replica, lateWrites);
     this.numbers = new Numbers(directory);
     this.forgetting = new Forgetting(replica);
     this.chores = new Chores(this, directory);
@@ -181,6 +183,10 @@ public final class Writer implements AutoCloseable {
     lateWrites.journaledInBulk(lastUsn);
     dates.journaledInBulk(replica.timeMillis());
     tail.addInBulk(lastUsn);
+  }
+
+  public Departures departures() {
+    return departures;
   }
 
   public Pauses pauses() {

@@ -33,7 +33,7 @@ final class ForwardedUpdate implements OwnerRequest {
    * @param message see {@link OwnerMail.Request}
    * @param onAudit hears whether the owner's audit log has it
    */
-  record Source(Supplier<byte[]> message, long earliestNanos, Consumer<Boolean> onAudit) {}
+  record Source(Supplier<byte[]> message, Consumer<Boolean> onAudit) {}
 
   private final ServingRun run;
   private final Caller caller;
@@ -46,6 +46,11 @@ final class ForwardedUpdate implements OwnerRequest {
   private @Nullable JudgedAssertion judged;
   private int judgements;
   private @Nullable LDAPException withdrawal;
+
+  /** A stall since then must be judged before the write leaves. */
+  private long unjudgedNanos;
+
+  private boolean stalled;
 
   private ForwardedUpdate(
       ServingRun run,
@@ -60,6 +65,7 @@ final class ForwardedUpdate implements OwnerRequest {
     this.write = write;
     this.options = options;
     this.here = here;
+    unjudgedNanos = options.requester().earliestNanos().orElse(run.pauses.nanos());
   }
 
   /** {@code here} makes the update on this server. */
@@ -93,12 +99,12 @@ final class ForwardedUpdate implements OwnerRequest {
     Requester requester = options.requester();
     try {
       requester.requireWaiting();
-      // Only the server that stamps a write could prove that a late one has no rival.
-      if (run.pauses.stalledLongSince(source.earliestNanos)) {
-        throw Requester.waitedThroughPause();
-      }
     } catch (LDAPException e) {
       withdrawal = e;
+      return null;
+    }
+    stalled = run.pauses.stalledLongSince(unjudgedNanos);
+    if (stalled) {
       return null;
     }
     // A pipelined update starts once those before it have stamps, and must be checked against them.
@@ -110,7 +116,8 @@ final class ForwardedUpdate implements OwnerRequest {
         run.replica.format() >= Format.FIFTH
             ? OptionalLong.of(run.replica.timeMillis() - waited)
             : OptionalLong.empty();
-    return new OwnerMail.Request(seen, caller, source.message.get(), judged, arrived).encode();
+    long id = run.security.departures().forwardId(requester);
+    return new OwnerMail.Request(seen, caller, source.message.get(), judged, arrived, id).encode();
   }
 
   @Override
@@ -135,11 +142,25 @@ final class ForwardedUpdate implements OwnerRequest {
 
   @Override
   public void failed(boolean mayHaveRun) {
+    if (stalled && !mayHaveRun) {
+      next.complete(this::sendIfUnrivalled);
+      return;
+    }
     LdapReply reply =
         mayHaveRun
             ? LdapReply.unsure("the server that makes conditional writes did not answer")
             : LdapReply.of(withdrawal != null ? withdrawal : Requester.ownerOutOfReach());
     next.complete(() -> completedFuture(() -> reply));
+  }
+
+  private CompletableFuture<Supplier<LdapReply>> sendIfUnrivalled() {
+    stalled = false;
+    unjudgedNanos = run.pauses.nanos();
+    return run.security
+        .departures()
+        .mayLeave(write, options, run.pool)
+        .thenCompose(may ->
+            may ? send() : completedFuture(() -> LdapReply.of(Requester.waitedThroughPause())));
   }
 
   @Override

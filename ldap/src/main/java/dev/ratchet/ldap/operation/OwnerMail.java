@@ -21,13 +21,16 @@ final class OwnerMail {
    *     dev.ratchet.directory.request.ServerWrite}
    * @param judged set if its assertion has {@link LocalTerms}
    * @param arrivedMillis the write's date in the cluster's time, from format 5 on
+   * @param forwardId see {@link dev.ratchet.directory.request.Requester#forwardId}. It goes only
+   *     with a date.
    */
   record Request(
       SessionToken seen,
       Caller caller,
       byte[] message,
       @Nullable JudgedAssertion judged,
-      OptionalLong arrivedMillis) {
+      OptionalLong arrivedMillis,
+      long forwardId) {
     /** Comes before a date, where an undated request has its token. */
     private static final byte[] DATED = {};
 
@@ -36,17 +39,19 @@ final class OwnerMail {
       byte[] first = in.bytes();
       boolean dated = Arrays.equals(first, DATED);
       OptionalLong arrived = dated ? OptionalLong.of(in.varLong()) : OptionalLong.empty();
+      long forwardId = dated ? in.varLong() : 0;
       return new Request(
           SessionToken.decode(dated ? in.bytes() : first),
           Caller.read(in),
           in.bytes(),
           in.hasMore() ? JudgedAssertion.read(in) : null,
-          arrived);
+          arrived,
+          forwardId);
     }
 
     byte[] encode() {
       ByteWriter out = new ByteWriter();
-      arrivedMillis.ifPresent(millis -> out.bytes(DATED).varLong(millis));
+      arrivedMillis.ifPresent(millis -> out.bytes(DATED).varLong(millis).varLong(forwardId));
       caller.write(out.bytes(seen.encode()));
       out.bytes(message);
       if (judged != null) {

@@ -57,8 +57,7 @@ public final class OwnerRoute {
         () -> {
           request.timeline.enter(RequestStage.OWNER);
           var source =
-              new ForwardedUpdate.Source(
-                  request::bytes, request.earliestNanos, audited -> request.audited = audited);
+              new ForwardedUpdate.Source(request::bytes, audited -> request.audited = audited);
           return ForwardedUpdate.submit(run, caller, source, write, options, here);
         });
   }
@@ -73,9 +72,7 @@ public final class OwnerRoute {
     Here here = options -> makeHere(run, caller, write, options);
     var source =
         new ForwardedUpdate.Source(
-            readsOnlyLdap ? () -> asLdapModify(write.update()) : write::encode,
-            write.options().requester().earliestNanos().orElse(run.pauses.nanos()),
-            _ -> {});
+            readsOnlyLdap ? () -> asLdapModify(write.update()) : write::encode, _ -> {});
     return follow(
             need,
             run,

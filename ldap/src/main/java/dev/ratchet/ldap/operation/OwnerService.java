@@ -45,7 +45,8 @@ public final class OwnerService implements OwnerHandle.Handler {
             earliestNanos,
             arrivedNanos(mail, earliestNanos),
             run.replica.format(),
-            withdrawn);
+            withdrawn,
+            mail.forwardId());
     AtomicBoolean audited = new AtomicBoolean();
     return catchUp(mail.seen())
         .thenComposeAsync(

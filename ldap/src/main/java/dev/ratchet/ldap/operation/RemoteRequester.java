@@ -15,6 +15,7 @@ public final class RemoteRequester implements Requester {
   private final long arrivedNanos;
   private final int format;
   private final BooleanSupplier withdrawn;
+  private final long forwardId;
 
   /**
    * The times are readings of this server's monotonic clock.
@@ -25,11 +26,28 @@ public final class RemoteRequester implements Requester {
    */
   public RemoteRequester(
       Pauses pauses, long earliestNanos, long arrivedNanos, int format, BooleanSupplier withdrawn) {
+    this(pauses, earliestNanos, arrivedNanos, format, withdrawn, 0);
+  }
+
+  RemoteRequester(
+      Pauses pauses,
+      long earliestNanos,
+      long arrivedNanos,
+      int format,
+      BooleanSupplier withdrawn,
+      long forwardId) {
+    this.forwardId = forwardId;
     this.pauses = pauses;
     this.earliestNanos = earliestNanos;
     this.arrivedNanos = arrivedNanos;
     this.format = format;
     this.withdrawn = withdrawn;
+  }
+
+  @Override
+  public long forwardId() {
+    // The sender may have heard of the format before this server.
+    return format < Format.FIFTH ? 0 : forwardId;
   }
 
   @Override
