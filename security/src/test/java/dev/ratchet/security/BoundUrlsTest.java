@@ -1,6 +1,7 @@
 package dev.ratchet.security;
 
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.delete;
@@ -73,6 +74,16 @@ class BoundUrlsTest extends TwoServers {
   void aNewNameIsEscaped() {
     write(server, group(url(ICU)), rename(ICU, "ou=who? 5% é", null));
     assertThat(members(server)).isEqualTo(2);
+  }
+
+  @Test
+  void soIsALetterOfTwoChars() {
+    String ward = "ou=" + Character.toString(0x20BB7);
+    write(server, set(ANN, "manager", BOB));
+    write(server, group("ldap:///" + ICU + "??one?(manager=" + BOB + ")"), rename(ICU, ward, null));
+    assertThat(members(server)).isOne();
+    write(server, rename(ward + ",o=h", "ou=ward", null));
+    assertThat(members(server)).isOne();
   }
 
   @Test

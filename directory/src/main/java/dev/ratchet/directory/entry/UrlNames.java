@@ -1,12 +1,14 @@
 package dev.ratchet.directory.entry;
 
-import com.unboundid.ldap.sdk.DN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -14,6 +16,7 @@ import java.util.function.UnaryOperator;
 final class UrlNames {
   private static final int BASE = 0;
   private static final int FILTER = 3;
+  private static final String UNESCAPED = "-._~!$&'()*+,;=";
 
   private final Schema schema;
   private final UnaryOperator<Dn> names;
@@ -39,20 +42,29 @@ final class UrlNames {
         return text;
       }
       String[] parts = text.split("\\?", -1);
-      String[] fresh =
-          new LDAPURL(url.getScheme(), null, null, new DN(base), null, url.getScope(), filter)
-              .toString()
-              .split("\\?", -1);
       if (inBase.changed) {
-        parts[BASE] = fresh[BASE];
+        parts[BASE] = url.getScheme() + ":///" + escaped(base);
       }
       if (inFilter.changed) {
-        parts[FILTER] = fresh[FILTER];
+        parts[FILTER] = escaped(filter.toString());
       }
       return String.join("?", parts);
     } catch (LDAPException malformed) {
       return text;
     }
+  }
+
+  /** The SDK would write a letter beyond U+FFFF as two question marks. */
+  private static String escaped(String text) {
+    StringBuilder escaped = new StringBuilder();
+    for (byte b : text.getBytes(UTF_8)) {
+      if (b > 0 && (Character.isLetterOrDigit(b) || UNESCAPED.indexOf(b) >= 0)) {
+        escaped.append((char) b);
+      } else {
+        escaped.append('%').append(HexFormat.of().toHexDigits(b));
+      }
+    }
+    return escaped.toString();
   }
 
   private String replace(String name) {

@@ -76,7 +76,8 @@ final class Footprint {
     return assertion != null
         && Filter.compile(assertion, schema)
             .leaves()
-            .anyMatch(leaf -> leaf.attr().type().holdsNames());
+            .map(leaf -> leaf.attr().type())
+            .anyMatch(type -> type.holdsNames() || type.equals(DynamicGroup.URL.type()));
   }
 
   static Footprint read(LdapRequest request, Schema schema) throws LDAPException {
@@ -163,10 +164,13 @@ final class Footprint {
       if (type.equals(Types.MEMBER_END)) {
         // Its check looks up a name and a membership as they are shown.
         return EVERYTHING;
+      } else if (type.equals(DynamicGroup.URL.type())) {
+        // Its names are bound to entries, and finding them would take too long here.
+        return EVERYTHING;
       }
       written.add(type);
       writesPassword |= type.isPassword();
-      regroups |= MemberKind.of(type.name()) != null || type.equals(DynamicGroup.URL.type());
+      regroups |= MemberKind.of(type.name()) != null;
       if (type.holdsNames()) {
         mention(MemberKind.of(type.name()), attribute.enter(Tag.SET));
       }

@@ -2,11 +2,15 @@ package dev.ratchet.ldap.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.protocol.ModifyDNRequestProtocolOp;
 import com.unboundid.ldap.protocol.ModifyRequestProtocolOp;
+import com.unboundid.ldap.protocol.ProtocolOp;
+import com.unboundid.ldap.sdk.ModifyDNRequest;
 import com.unboundid.ldap.sdk.ModifyRequest;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.schema.Schema;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,10 +36,24 @@ class FootprintTest {
     assertThat(first.overlaps(second) && !second.mayFollowStampOf(first)).isEqualTo(waits);
   }
 
+  @Test
+  void aUrlStaysInOrderWithTheRenameOfItsBase() throws Exception {
+    var request = new ModifyDNRequest("ou=ward", "ou=closed", true);
+    Footprint rename = read(new ModifyDNRequestProtocolOp(request));
+    Footprint url = modify("cn=g", "add: memberURL|memberURL: ldap:///ou=ward??sub?(sn=*)");
+
+    assertThat(rename.overlaps(url) && !url.mayFollowStampOf(rename)).isTrue();
+    assertThat(url.overlaps(rename)).isTrue();
+  }
+
   private static Footprint modify(String dn, String change) throws Exception {
     var request =
         new ModifyRequest(("dn: " + dn + "|changetype: modify|" + change).split("\\|", -1));
-    byte[] bytes = new ModifyRequestProtocolOp(request).encodeProtocolOp().encode();
+    return read(new ModifyRequestProtocolOp(request));
+  }
+
+  private static Footprint read(ProtocolOp update) throws Exception {
+    byte[] bytes = update.encodeProtocolOp().encode();
     return Footprint.read(
         new LdapRequest(1, new BerReader(bytes), 0, 0, 1 << 20), Schema.initial());
   }
