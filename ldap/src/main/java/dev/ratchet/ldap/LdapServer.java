@@ -191,7 +191,7 @@ public final class LdapServer implements AutoCloseable {
       throw e;
     }
     replica.owner().serve(new OwnerService(next));
-    security.routeWith((caller, write) -> OwnerRoute.submit(next, caller, write));
+    security.routing().routeWith((caller, write) -> OwnerRoute.submit(next, caller, write));
     security
         .codeUses()
         .saveWith(use ->

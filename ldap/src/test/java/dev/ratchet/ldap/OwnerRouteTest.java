@@ -180,7 +180,7 @@ class OwnerRouteTest extends OneClinic {
   }
 
   private static ResultCode route(ServerWrite write) {
-    return clinic.security.route(clinic.security.operator(), write).join().code();
+    return clinic.security.routing().route(clinic.security.operator(), write).join().code();
   }
 
   private static WriteOptions copy() {

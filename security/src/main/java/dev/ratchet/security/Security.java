@@ -12,7 +12,6 @@ import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.PolicyError;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
-import dev.ratchet.directory.request.ServerWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.storage.StoreClosedException;
@@ -20,7 +19,6 @@ import dev.ratchet.directory.write.Departures;
 import dev.ratchet.directory.write.MemberExpiry;
 import dev.ratchet.directory.write.Pauses;
 import dev.ratchet.directory.write.Rehearsal;
-import dev.ratchet.directory.write.SignInNames;
 import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.RequestStage;
@@ -56,7 +54,6 @@ import dev.ratchet.security.signin.Authenticator;
 import dev.ratchet.security.signin.BindName;
 import dev.ratchet.security.signin.BindResult;
 import dev.ratchet.security.signin.CodeUses;
-import dev.ratchet.security.signin.GraceSignIns;
 import dev.ratchet.security.signin.HashUpgrades;
 import dev.ratchet.security.signin.Lockouts;
 import dev.ratchet.security.signin.Obstacles;
@@ -75,7 +72,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +81,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Security implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Security.class.getName());
-  private static final Set<AttributeType> USES = Set.of(Types.CODE_USE, Types.PWD_GRACE_USE_TIME);
   private static final int MAX_HASH_THREADS = 16;
   private static final int GENERATED_PASSWORD_LENGTH = 16;
 
@@ -103,8 +98,7 @@ public final class Security implements AutoCloseable {
   private final Authenticator authenticator;
   private final PasswordWrites passwordWrites;
   private final Auditor audit;
-  private volatile BiFunction<Caller, ServerWrite, CompletableFuture<WriteResult>> router =
-      (caller, write) -> makeHere(caller, write, write.options());
+  private final WriteRouting routing;
 
   /** With a null file, nothing is audited. */
   public Security(
@@ -129,6 +123,7 @@ public final class Security implements AutoCloseable {
     lockouts = new Lockouts(directory, configuration, writer, clock, replica::knowsTime, timer);
     upgrades = new HashUpgrades(writer, replica, pool, timer);
     callers = new Callers(directory, configuration, lockouts, clock);
+    routing = new WriteRouting(this, directory, configuration, writer);
     authenticator =
         new Authenticator(
             directory,
@@ -137,7 +132,7 @@ public final class Security implements AutoCloseable {
             pool,
             lockouts,
             writer,
-            use -> route(operator(), use),
+            use -> routing.route(operator(), use),
             upgrades,
             clock,
             timer);
@@ -153,6 +148,10 @@ public final class Security implements AutoCloseable {
 
   public Auditor audit() {
     return audit;
+  }
+
+  public WriteRouting routing() {
+    return routing;
   }
 
   public CodeUses codeUses() {
@@ -267,28 +266,6 @@ public final class Security implements AutoCloseable {
             answer -> audit.recordWrite(operation, caller, update.dn().toString(), answer, detail));
   }
 
-  /** Until this is called, every {@link #route} ends on this server. */
-  public void routeWith(BiFunction<Caller, ServerWrite, CompletableFuture<WriteResult>> given) {
-    router = given;
-  }
-
-  /** Makes the write here or at the owner, by the same rule as a client's. */
-  public CompletableFuture<WriteResult> route(Caller caller, ServerWrite write) {
-    return router.apply(caller, write);
-  }
-
-  /** The end of a {@link #route}, with the options that the write has got on its way. */
-  public CompletableFuture<WriteResult> makeHere(
-      Caller caller, ServerWrite write, WriteOptions options) {
-    if (write instanceof ServerWrite.GraceUse use) {
-      return GraceSignIns.save(use, options, writer);
-    }
-    String command = options.command().name();
-    return command.isEmpty()
-        ? write(caller, write.update(), options)
-        : reproduce(caller, write.update(), options, command);
-  }
-
   /** Audits a backup or an export, which holds every password hash, before it is sent. */
   public void recordCopy(String operation, String client) {
     String base = directory.base().toString();
@@ -392,31 +369,6 @@ public final class Security implements AutoCloseable {
             GENERATED_PASSWORD_LENGTH,
             PasswordWrites.MAX_PASSWORD_BYTES);
     return Arrays.copyOf(Base64.getUrlEncoder().encode(Entropy.bytes(length)), length);
-  }
-
-  /**
-   * Whether the update may give its entry a value that a rule makes unique, or spends a code or a
-   * sign-in of grace.
-   */
-  public boolean claimsUniqueValue(ParsedWrite update) {
-    Set<AttributeType> unique = configuration.uniqueTypes();
-    Predicate<AttributeType> names = type -> SignInNames.dependOn(type, unique);
-    return switch (update) {
-      case ParsedWrite.Undelete _ -> !unique.isEmpty();
-      case ParsedWrite.Renumber renumber -> unique.contains(renumber.attr().type());
-      case ParsedWrite.Rename rename ->
-          rename.newDn().rdn().avas().stream()
-              .map(ava -> directory.schema().attr(ava.type().name()).type())
-              .anyMatch(names.or(unique::contains));
-      default ->
-          update.mods().stream()
-              .anyMatch(mod ->
-                  names.test(mod.attr().type())
-                      || (mod.kind() != Mod.Kind.DELETE && unique.contains(mod.attr().type()))
-                      || (mod.kind() == Mod.Kind.ADD
-                          && update instanceof ParsedWrite.Modify
-                          && USES.contains(mod.attr().type())));
-    };
   }
 
   /** See {@link Callers#proxied}. */

@@ -67,7 +67,7 @@ public final class OwnerRoute {
     Need need = need(run, caller, write.update(), write.options());
     boolean readsOnlyLdap = run.replica.format() < Format.FIFTH;
     if (need == Need.NONE || run.relay() != null || (readsOnlyLdap && !isPlainCount(write))) {
-      return run.security.makeHere(caller, write, write.options());
+      return run.security.routing().makeHere(caller, write, write.options());
     }
     Here here = options -> makeHere(run, caller, write, options);
     var source =
@@ -88,6 +88,7 @@ public final class OwnerRoute {
   static CompletableFuture<Supplier<LdapReply>> makeHere(
       ServingRun run, Caller caller, ServerWrite write, WriteOptions options) {
     return run.security
+        .routing()
         .makeHere(caller, write, options)
         .thenApply(result -> () -> new LdapReply(result.code(), result.message()));
   }
@@ -102,7 +103,7 @@ public final class OwnerRoute {
     }
     if (hasCondition(write, options)) {
       return Need.ALWAYS;
-    } else if (run.security.claimsUniqueValue(write)) {
+    } else if (run.security.routing().claimsUniqueValue(write)) {
       return Need.IF_IN_REACH;
     }
     List<Mod> asked = options.askedOf(write);
