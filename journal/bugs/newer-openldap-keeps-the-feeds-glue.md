@@ -6,6 +6,6 @@
 
 **Cause.** That release finds glue absent from a whole result, or named in a set of deleted IDs, and does not delete it. The feed removed its shelves, placeholders and decoy in those two ways. We infer that the missing unit came from the decoy, without which OpenLDAP's next delete takes a parent too.
 
-**Fix.** Each piece of glue is deleted by a message of its own, in every pass. That also removed the extra phase after a filtered whole result. Glue from a pass that was cut short now stays, with or without a filter.
+**Fix.** Glue is swept in every pass, [by way of a decoy](openldap-consumer-fails-at-a-delete-of-glue-with-children.md). That also removed the extra phase after a filtered whole result. Glue from a pass that was cut short now stays, with or without a filter.
 
-**Test.** `OpenLdapConsumerTest.aDeletedTreeLeavesNoGlue` and `wholeResultsLeaveNoGlueDespiteAFilter`. The fix was not run against an older OpenLDAP.
+**Test.** `OpenLdapConsumerTest.aDeletedTreeLeavesNoGlue` and `wholeResultsLeaveNoGlueDespiteAFilter`.

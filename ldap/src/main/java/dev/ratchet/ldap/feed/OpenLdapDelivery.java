@@ -38,7 +38,8 @@ final class OpenLdapDelivery implements Delivery {
   private static final List<Attribute> GLUE =
       List.of(glue("structuralObjectClass"), glue("objectClass"));
 
-  private static final int CLEARINGS_A_SWEEP = 512;
+  private static final int GLUE_A_SWEEP = 768;
+  private static final int NAME_BYTES = 400;
   private static final int UUID_BYTES = 40;
 
   private final FeedView view;
@@ -49,15 +50,14 @@ final class OpenLdapDelivery implements Delivery {
   /** Sent again at the end, because some had children that have moved out since. */
   private final ArrayDeque<List<UUID>> gone = new ArrayDeque<>();
 
-  private final GlueSeries placeholders = new GlueSeries();
-  private final GlueSeries shelves = new GlueSeries();
+  /** The shelves and placeholders that are still to be swept. */
+  private final List<Dn> ownGlue = new ArrayList<>();
+
   private PlainDelivery plain;
   private long goneCount;
 
   /** Set by the first move. The shelves lie below it. */
   private @Nullable Dn top;
-
-  private boolean needsDecoy;
 
   /** {@code anyMayHaveMoved} if the copy may hold names of which this server has no record. */
   OpenLdapDelivery(
@@ -133,33 +133,34 @@ final class OpenLdapDelivery implements Delivery {
 
   @Override
   public boolean finish(BerWriter out) {
-    if (!(top instanceof Dn base)) {
-      return false;
-    } else if (gone.isEmpty()) {
-      return sweep(base, out);
-    } else if (needsDecoy) {
-      deleteDecoy(base, out);
-      needsDecoy = false;
+    if (top instanceof Dn base && !ownGlue.isEmpty()) {
+      sweep(base, out);
+    } else if (top != null && !gone.isEmpty()) {
+      plain.gone(gone.remove(), out);
     } else {
-      deleteGlue(gone.remove(), base, out);
+      return false;
     }
     return true;
   }
 
-  /** Deletes some placeholders and shelves, and returns whether there were any. */
-  private boolean sweep(Dn base, BerWriter out) {
-    boolean any = shelves.size() > 0;
-    deleteGlue(placeholders.take(CLEARINGS_A_SWEEP), base, out);
-    deleteGlue(shelves.take(2 * CLEARINGS_A_SWEEP), base, out);
-    return any;
-  }
-
   /**
-   * Newer releases of OpenLDAP spare glue in a set of deleted IDs, and at the end of a whole
-   * result. They take it by a message of its own, in which only the ID counts.
+   * Newer releases of OpenLDAP spare glue in a set of deleted IDs, and end the search at a single
+   * delete of an entry that has children. But after a move has emptied glue, OpenLDAP's next delete
+   * takes the parent too, only if that is then a leaf. So a decoy moves from a shelf to each piece,
+   * and is deleted there. That comes before any real delete, which would otherwise take a parent.
    */
-  private void deleteGlue(List<UUID> uuids, Dn base, BerWriter out) {
-    uuids.forEach(uuid -> plain.writer().deleted(uuid, bytes(nameOf(uuid, base)), out));
+  private void sweep(Dn base, BerWriter out) {
+    UUID start = UUID.randomUUID();
+    Dn shelf = nameOf(start, base);
+    writeGlue(start, shelf, out);
+    for (Dn glue : ownGlue) {
+      UUID decoy = UUID.randomUUID();
+      writeGlue(decoy, nameOf(decoy, shelf), out);
+      writeGlue(decoy, nameOf(decoy, glue), out);
+      plain.writer().deleted(decoy, bytes(nameOf(decoy, glue)), out);
+    }
+    plain.writer().deleted(start, bytes(shelf), out);
+    ownGlue.clear();
   }
 
   private static Dn nameOf(UUID glue, Dn parent) {
@@ -168,7 +169,7 @@ final class OpenLdapDelivery implements Delivery {
 
   @Override
   public long heldBytes() {
-    return UUID_BYTES * goneCount;
+    return UUID_BYTES * goneCount + (long) NAME_BYTES * ownGlue.size();
   }
 
   /** {@code barring} is the parent, if OpenLDAP puts no entry below it. */
@@ -213,7 +214,7 @@ final class OpenLdapDelivery implements Delivery {
    * that is there, and steps aside too with that entry's children. Those are sent in their turn.
    */
   private void clearName(Entry entry, List<Attribute> attributes, Dn base, BerWriter out) {
-    if (placeholders.size() == CLEARINGS_A_SWEEP) {
+    if (ownGlue.size() >= GLUE_A_SWEEP) {
       sweep(base, out);
     }
     if (top == null && !baseline.isWhole()) {
@@ -222,29 +223,23 @@ final class OpenLdapDelivery implements Delivery {
       plain.writer().newCookie(plain.held(), out);
     }
     top = base;
-    needsDecoy = true;
     Rdn rdn = entry.dn().rdn();
-    Dn ownPlace = newShelf(base, out).child(rdn);
-    Dn placeholdersPlace = newShelf(base, out).child(rdn);
-    UUID placeholder = placeholders.next();
+    Dn ownShelf = newShelf(base, out);
+    Dn placeholdersShelf = newShelf(base, out);
+    Dn placeholdersPlace = placeholdersShelf.child(rdn);
+    UUID placeholder = UUID.randomUUID();
     // While OpenLDAP shuts down, it may add this as a second entry, which must not sign in.
-    write(entry, ownPlace, OpenLdapInterims.beforeLock(attributes), out);
+    write(entry, ownShelf.child(rdn), OpenLdapInterims.beforeLock(attributes), out);
     writeGlue(placeholder, entry.dn(), out);
     writeGlue(placeholder, placeholdersPlace, out);
+    ownGlue.addAll(List.of(ownShelf, placeholdersPlace, placeholdersShelf));
   }
 
   private Dn newShelf(Dn base, BerWriter out) {
-    UUID uuid = shelves.next();
+    UUID uuid = UUID.randomUUID();
     Dn shelf = nameOf(uuid, base);
     writeGlue(uuid, shelf, out);
     return shelf;
-  }
-
-  /** After a move out of glue, OpenLDAP's next delete takes the parent too, if that is a leaf. */
-  private void deleteDecoy(Dn base, BerWriter out) {
-    UUID decoy = UUID.randomUUID();
-    writeGlue(decoy, nameOf(decoy, newShelf(base, out)), out);
-    deleteGlue(List.of(decoy), base, out);
   }
 
   /** A write of the top entry erases the cookie that is stored there, so it brings that again. */

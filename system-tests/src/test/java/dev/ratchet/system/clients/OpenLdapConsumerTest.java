@@ -31,7 +31,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OpenLdapConsumerTest {
   private static final Queue<String> HIDDEN =
       new ArrayDeque<>(
-          List.of("l", "carLicense", "pager", "mobile", "homePhone", "roomNumber", "initials"));
+          List.of(
+              "l",
+              "carLicense",
+              "pager",
+              "mobile",
+              "homePhone",
+              "roomNumber",
+              "initials",
+              "audio"));
 
   @AutoClose static Cluster cluster;
   @AutoClose static LDAPConnection admin;
@@ -79,6 +87,44 @@ class OpenLdapConsumerTest {
       admin.modifyDN("cn=lee," + ward, "cn=lee", true, top);
       admin.delete(ward);
       slapd.start();
+      awaitSame(slapd);
+    }
+  }
+
+  @Test
+  void aWholeResultGivesTheNameOfADeletedTreeAwayInOneRound() throws Exception {
+    String top = unit("succession", BASE);
+    String ward = unit("ward", top);
+    String annex = unit("annex", top);
+    person("leaver", ward);
+    person("lee", annex);
+    assertThat(visit(Integer.MAX_VALUE)).isTrue();
+    deleteTree(ward);
+    admin.modifyDN(annex, "ou=ward", true);
+    bringWholeResult();
+    assertThat(visit(Integer.MAX_VALUE)).isTrue();
+  }
+
+  @Test
+  void aUnitLeavesTheFilterBesideARenameAndItsPersonStays() throws Exception {
+    String top = unit("closed", BASE);
+    String ward = unit("ward", top);
+    person("lee", ward);
+    person("maiden", top);
+    String neverAgain = Slapd.syncrepl(cluster, "s0", "refreshAndPersist").replace("1 +", "999 +");
+    String filter = "  filter=\"(!(description=closed))\"\n";
+    try (Slapd slapd = new Slapd(folder, null, neverAgain + filter)) {
+      awaitSame(slapd);
+      // Once this has come, the cookie of the first round is stored.
+      person("kim", top);
+      awaitSame(slapd);
+      slapd.close();
+      admin.modify("dn: " + ward, "changetype: modify", "add: description", "description: closed");
+      admin.modifyDN("cn=maiden," + top, "cn=wed", true);
+      slapd.start();
+      eventually(() -> assertThat(slapd.export()).contains("dn: cn=wed," + top));
+      // Only a search that has outlasted that round brings this.
+      admin.modify("dn: " + ward, "changetype: modify", "delete: description");
       awaitSame(slapd);
     }
   }
