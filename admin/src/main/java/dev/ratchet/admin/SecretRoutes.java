@@ -26,9 +26,9 @@ record SecretRoutes(Server server) {
   HeldSecrets take(AdminRequest request) throws IOException {
     NewSecrets step = request.body(NewSecrets.class);
     Keyring next =
-        step.sealed() instanceof String sealed
-            ? SecretParcel.openStep(sealed, server.ownKeys().all())
-            : Keyring.parse(step.pem());
+        step.sealed().isEmpty()
+            ? Keyring.parse(step.pem())
+            : SecretParcel.openStep(step.sealed(), server.ownKeys().all());
     server.secret().adopt(next, request.text("deciding").equals("true"));
     return held();
   }

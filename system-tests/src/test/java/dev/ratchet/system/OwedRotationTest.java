@@ -4,12 +4,16 @@ import static dev.ratchet.system.Cluster.eventually;
 import static dev.ratchet.system.Programs.ratchet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.admin.api.SecretMessages.HeldSecrets;
+import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +57,21 @@ class OwedRotationTest {
       String rotated = Files.readString(secret);
       eventually(() -> cluster.ratchet("remove", "s2").ok());
       assertThat(secret).content().isNotEqualTo(rotated);
+    }
+  }
+
+  @Test
+  void aStepIsTakenInTheFormThatTheLastReleaseSends() throws IOException {
+    try (Cluster cluster = Cluster.up("--servers", 2)) {
+      Keyring keyring = Credentials.load(cluster.lab().directory().resolve("credentials"));
+      HeldSecrets held =
+          new AdminClient(() -> keyring, Cluster.PATIENCE)
+              .post(
+                  cluster.lab().server("s0").consoleUrl(),
+                  "secret",
+                  Map.of("pem", keyring.step().pem()),
+                  HeldSecrets.class);
+      assertThat(held.newest()).isEqualTo(2);
     }
   }
 

@@ -2,14 +2,23 @@ package dev.ratchet.admin.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a rotation and a server say to each other. */
 public final class SecretMessages {
   private SecretMessages() {}
 
-  /** A step of a rotation: the text of a keyring's file, or else the same sealed to the server. */
-  public record NewSecrets(String pem, @Nullable String sealed) {}
+  /**
+   * A step of a rotation: the text of a keyring's file, or else the same sealed to the server. The
+   * other is empty.
+   */
+  public record NewSecrets(String pem, String sealed) {
+    /** 0.6.0 sends no second field. */
+    public NewSecrets {
+      sealed = Objects.requireNonNullElse(sealed, "");
+    }
+  }
 
   /**
    * The numbers of the cluster secrets that a server holds, and the same in words.

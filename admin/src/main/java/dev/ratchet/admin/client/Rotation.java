@@ -134,7 +134,7 @@ public final class Rotation {
       NewSecrets body =
           muster.heldBy(member).diskKey() instanceof String key
               ? new NewSecrets("", SecretParcel.sealStep(next, key))
-              : new NewSecrets(next.pem(), null);
+              : new NewSecrets(next.pem(), "");
       return client.post(member.adminUrl(), path, body, HeldSecrets.class);
     } catch (IOException e) {
       throw new IOException(member.name() + ": " + e.getMessage(), e);
