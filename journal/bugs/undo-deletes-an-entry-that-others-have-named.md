@@ -6,6 +6,6 @@
 
 **Cause.** Only the history of the value's holder has that change. The undo looked at such histories for `memberUid` alone.
 
-**Fix.** Before a delete, `EntryUses` searches the indexes of all attributes that hold DNs, and reads the history of each holder. A dry run over 4,000 added entries that each have a manager took 3.2 s, against 1.0 s without it, in the unit tests' fixture on a busy machine. A value that the author has since removed, or whose holder it has deleted, is not found, so the undo deletes the entry and lists that value as left out.
+**Fix.** Before a delete, `EntryUses` searches the indexes of all attributes that hold DNs, and reads the history of each holder. A dry run over 4,000 added entries that each have a manager took 3.2 s, against 1.0 s without it, in the unit tests' fixture on a busy machine. No search finds a value that the author has since removed, or whose holder it has deleted. So if the author has added anything, the undo first reads the history of each such holder. That also goes for `memberUid`.
 
-**Test.** `ReferenceUndoTest.anAddedEntryStaysIfSomeoneElseHasNamedIt` and the three after it.
+**Test.** `ReferenceUndoTest.anAddedEntryStaysIfSomeoneElseHasNamedIt` and the four after it.

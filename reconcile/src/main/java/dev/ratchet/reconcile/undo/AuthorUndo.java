@@ -23,12 +23,13 @@ import dev.ratchet.reconcile.api.Undoing.Line;
 import dev.ratchet.reconcile.plan.MovePlanner;
 import dev.ratchet.reconcile.plan.MovePlanner.Move;
 import dev.ratchet.reconcile.plan.NumberPlanner;
+import dev.ratchet.reconcile.plan.SchemaCheck;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.reconcile.write.Waves;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -123,7 +124,7 @@ public final class AuthorUndo {
     report = listener;
     Ids all = new Ids();
     Ids bearingOnOthers = new Ids();
-    findEntries(all, bearingOnOthers);
+    findHiddenUses(findEntries(all, bearingOnOthers));
     long[] planned = bearingOnOthers.sorted();
     inWaves("Planned", planned.length, at -> planned[at], (_, subject) -> note(subject));
     long[] entries = all.sorted();
@@ -170,7 +171,10 @@ public final class AuthorUndo {
                     Plans.Move::number, Collectors.mapping(Plans.Move::uuid, Collectors.toSet()))));
   }
 
-  private void findEntries(Ids ids, Ids bearingOnOthers) {
+  /** Returns the entries in which the author may have hidden that others use one that it added. */
+  private long[] findEntries(Ids ids, Ids bearingOnOthers) {
+    Ids hiding = new Ids();
+    Set<Event.Kind> kinds = EnumSet.noneOf(Event.Kind.class);
     List<Gap> gaps =
         writes
             .history()
@@ -180,11 +184,27 @@ public final class AuthorUndo {
                   if (bearsOnOthers(event)) {
                     bearingOnOthers.add(event.entry());
                   }
+                  kinds.add(event.kind());
+                  if (writes.uses().mayHide(event)) {
+                    hiding.add(event.entry());
+                  }
                   if (ids.add(event.entry()).size() % AT_ONCE == 0) {
                     progress("Found %,d changes".formatted(ids.size()));
                   }
                 });
     gaps.forEach(gap -> report.accept(new Line(Undoing.Kind.PROBLEM, "", gap.sentence())));
+    return kinds.contains(Event.Kind.ADD) || kinds.contains(Event.Kind.UNDELETE)
+        ? hiding.sorted()
+        : new long[0];
+  }
+
+  private void findHiddenUses(long[] holders) {
+    for (int at = 0; at < holders.length; at++) {
+      writes.uses().noteHiddenIn(holders[at]);
+      if ((at + 1) % AT_ONCE == 0) {
+        progress("Read the past of %,d of %,d entries".formatted(at + 1, holders.length));
+      }
+    }
   }
 
   private boolean bearsOnOthers(Event event) {
@@ -259,7 +279,7 @@ public final class AuthorUndo {
     for (PosixNumber number : PosixNumber.values()) {
       Map<String, Plans.Claim> live = claims.getOrDefault(number, new HashMap<>());
       live.replaceAll((_, claim) -> withoutDeletedHolders(claim));
-      live.putAll(spareNumbers(number, live.values()));
+      live.putAll(spareNumbers(number, live));
       NumberPlanner planner = new NumberPlanner(number, live);
       planners.put(number, planner);
       live.forEach((uuid, claim) -> {
@@ -293,19 +313,23 @@ public final class AuthorUndo {
     return planners.values().stream().flatMap(planner -> planner.renumberings().stream()).toList();
   }
 
-  /** An entry that is to be deleted may wait for the return of the very one whose number it has. */
-  private Map<String, Plans.Claim> spareNumbers(PosixNumber number, Collection<Plans.Claim> live) {
+  /**
+   * An entry that is to be deleted may wait for the return of the very one whose number it has. And
+   * one that is to have no number loses it only with its other values, which come last.
+   */
+  private Map<String, Plans.Claim> spareNumbers(PosixNumber number, Map<String, Plans.Claim> live) {
     Iterator<String> spares =
         LongStream.iterate(HIGHEST_NUMBER, next -> next - 1)
             .mapToObj(Long::toString)
             .filter(spare -> number.holders(directory, spare.getBytes(UTF_8)).isEmpty())
             .iterator();
     Map<String, Plans.Claim> aside = new LinkedHashMap<>();
-    Stream.concat(live.stream(), returns.stream().flatMap(entry -> entry.claims.stream()))
+    Stream.concat(live.values().stream(), returns.stream().flatMap(entry -> entry.claims.stream()))
         .filter(claim -> claim.number() == number)
         .forEach(claim -> {
           for (String holder : claim.holdersOfWanted()) {
-            if (moves.awaitsDelete(idOf(holder))) {
+            if (moves.awaitsDelete(idOf(holder))
+                || (!live.containsKey(holder) && willLose(idOf(holder), number))) {
               aside.put(
                   holder,
                   new Plans.Claim(number, claim.wanted(), List.of(), spares.next(), List.of()));
@@ -314,6 +338,32 @@ public final class AuthorUndo {
         });
     steppingAside.addAll(aside.keySet());
     return aside;
+  }
+
+  private boolean willLose(long holder, PosixNumber number) {
+    boolean[] loses = {false};
+    if (moves.isLive(holder) && !givenUp.contains(holder)) {
+      var _ =
+          writes.attempt(
+              holder,
+              () -> moves.dnOf(holder),
+              subject -> {
+                loses[0] =
+                    subject.owesToAuthor(number)
+                        && SchemaCheck.after(
+                                subject.entry(),
+                                number.type().attr(),
+                                planValues(subject, othersAfter(List.of())).mods)
+                            .isEmpty();
+                return List.of();
+              });
+    }
+    return loses[0];
+  }
+
+  private ValueUndo planValues(Subject subject, OtherEntries others) {
+    return new ValueUndo(
+        subject, directory, others, heardEverySite, writes.writes().security().timeMillis());
   }
 
   private Plans.Claim withoutDeletedHolders(Plans.Claim claim) {
@@ -390,9 +440,7 @@ public final class AuthorUndo {
           ? lines
           : List.of(line(Undoing.Kind.LEFT, id, "left it, since someone else has deleted it"));
     }
-    ValueUndo plan =
-        new ValueUndo(
-            subject, directory, others, heardEverySite, writes.writes().security().timeMillis());
+    ValueUndo plan = planValues(subject, others);
     if (!liftsBars) {
       plan.keepBars();
     }

@@ -40,10 +40,33 @@ final class EntryUses {
   private final Query undone;
   private final Map<Long, HolderPast> lists = new ConcurrentHashMap<>();
 
+  /** The uses that no search finds, since the author has removed the values or their holders. */
+  private final HolderPast hidden = new HolderPast();
+
   EntryUses(Directory directory, History history, Query undone) {
     this.directory = directory;
     this.history = history;
     this.undone = undone;
+  }
+
+  /** Whether a change of the author's may have taken away a value by which others name an entry. */
+  boolean mayHide(Event event) {
+    return event.kind() == Event.Kind.DELETE
+        || event.values().stream()
+            .anyMatch(change -> !change.before().isEmpty() && canName(typeOf(change)));
+  }
+
+  /** For each entry with such a change, before the first call of {@link #of}. */
+  void noteHiddenIn(long holder) {
+    hidden.read(holder);
+  }
+
+  private AttributeType typeOf(ValueChange change) {
+    return directory.schema().attr(change.attribute()).type();
+  }
+
+  private static boolean canName(AttributeType type) {
+    return type.equals(Types.MEMBER_UID) || Catalog.followsNames(type);
   }
 
   /** The events that the entry's own history would have for a {@code member} value. */
@@ -55,7 +78,9 @@ final class EntryUses {
             uses.add(asMembership(entry, use));
           }
         };
+    take.accept(hidden.known(entry.id()));
     for (byte[] uid : entry.values(Types.UID.attr())) {
+      take.accept(hidden.known(ValueList.normal(MEMBER_UID, uid)));
       byte[] key = Types.MEMBER_UID.normalize(uid);
       forEach(
           new Filter.Equal(MEMBER_UID, uid, key, null),
@@ -131,23 +156,33 @@ final class EntryUses {
     synchronized @Nullable Event use(Entry holder, Object key, long version) {
       if (version > newestVersion) {
         history.catchUp();
-        EventText text = new EventText(directory);
-        var _ =
-            history.forEach(
-                new Query(holder.id(), null, undone.sinceMillis(), Long.MAX_VALUE, ""),
-                event -> note(event, text));
+        read(holder.id());
       }
+      return known(key);
+    }
+
+    synchronized @Nullable Event known(Object key) {
       return byOthers.get(key);
+    }
+
+    synchronized void read(long holder) {
+      EventText text = new EventText(directory);
+      var _ =
+          history.forEach(
+              new Query(holder, null, undone.sinceMillis(), Long.MAX_VALUE, ""),
+              event -> note(event, text));
     }
 
     private void note(Event event, EventText text) {
       newestVersion = Math.max(newestVersion, event.stamp().version());
-      if (EntryPast.isUndone(event, undone)) {
+      if (EntryPast.isUndone(event, undone)
+          || event.author().isServer()
+          || UndoSpan.of(undone).includes(UndoSpan.of(event.author().command()))) {
         return;
       }
       for (ValueChange change : event.values()) {
-        AttributeType type = directory.schema().attr(change.attribute()).type();
-        if (type.equals(Types.MEMBER_UID) || Catalog.followsNames(type)) {
+        AttributeType type = typeOf(change);
+        if (canName(type)) {
           for (byte[] value : change.after()) {
             byOthers.merge(
                 type.equals(Types.MEMBER_UID)

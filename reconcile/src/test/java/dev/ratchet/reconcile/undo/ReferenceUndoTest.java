@@ -6,12 +6,16 @@ import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.delete;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.change.Edit;
+import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.schema.Rdn;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +50,18 @@ class ReferenceUndoTest extends UndoFixture {
     assertThat(undo()).allMatch(line -> line.startsWith("UNDONE"));
     assertThat(east.values(ANN, "manager")).containsExactly(BOSS);
     assertThat(undo()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manager", "owner"})
+  void soDoesAnImportedValue(String attribute) {
+    String holder = attribute.equals("owner") ? NURSES : ANN;
+    Edit text = new Edit.Replace(attribute, List.of(BOB.getBytes(UTF_8)));
+    east.core.originate(new Op.Modify(east.entry(holder).id(), List.of(text)));
+    begin();
+    as(job, again(holder, attribute, BOB));
+    assertThat(undo()).isEmpty();
+    assertThat(east.values(holder, attribute)).containsExactly(BOB);
   }
 
   @Test
@@ -93,6 +109,27 @@ class ReferenceUndoTest extends UndoFixture {
         .anyMatch(line -> line.startsWith("LEFT " + BOSS + ": kept the entry"))
         .contains("UNDONE " + BOSS + ": voided userPassword", "UNDONE uid=eve,o=h: deleted");
     assertThat(east.values(holder, attribute)).containsExactly(BOSS);
+    assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesItGoIfTheJobHasSinceTakenThoseValuesAway(boolean withTheirEntries) {
+    String group = "cn=unix,o=h";
+    String eve = "uid=eve,o=h";
+    as(admin, "dn: " + group + "|objectClass: posixGroup|gidNumber: 7000");
+    as(job, person(BOSS), person(eve), person("uid=fay,o=h"));
+    as(admin, edit(ANN, "add", "manager", BOSS), edit(group, "add", "memberUid", "eve"));
+    as(
+        job,
+        edit(ANN, "add", "manager", "uid=fay,o=h"),
+        withTheirEntries ? delete(ANN) : edit(ANN, "replace", "manager", BOB),
+        withTheirEntries ? delete(group) : edit(group, "delete", "memberUid", "eve"));
+    assertThat(undo())
+        .filteredOn(line -> line.endsWith(": deleted"))
+        .containsExactly("UNDONE uid=fay,o=h: deleted");
+    assertThat(east.values(ANN, "manager")).containsExactly(BOSS);
+    assertThat(east.values(group, "memberUid")).containsExactly("eve");
     assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
   }
 

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.change.Payload;
+import dev.ratchet.directory.change.PlainOp;
+import dev.ratchet.directory.change.Provenance;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
@@ -132,11 +135,21 @@ abstract class UndoFixture extends TwoStores {
   }
 
   List<String> undo() {
-    int changes = east.core.journal().size();
+    List<Change> changes = changesOfPeople();
     List<String> foreseen = run(true, false);
-    assertThat(east.core.journal()).hasSize(changes);
+    assertThat(changesOfPeople()).hasSameSizeAs(changes);
     assertThat(run(false, false)).isEqualTo(foreseen);
     return foreseen;
+  }
+
+  /** The server itself may announce a membership's end at any moment. */
+  private List<Change> changesOfPeople() {
+    return east.core.journal().stream()
+        .filter(change -> !change.control())
+        .filter(change ->
+            !(Payload.provenance(change.payload(), new PlainOp()) instanceof Provenance said
+                && said.author().isServer()))
+        .toList();
   }
 
   List<String> run(boolean dryRun, boolean liftBars) {

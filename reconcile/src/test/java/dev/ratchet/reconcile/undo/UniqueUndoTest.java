@@ -13,9 +13,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An undo and the names and values that only one entry may have. */
 class UniqueUndoTest extends UndoFixture {
+  private static final String DEE = "uid=dee,o=h";
+  private static final String EVE = "uid=eve,o=h";
+
   @Test
   void uniqueValuesGoBackThoughTheJobPassedThemRound() {
     String dee = "uid=dee," + ICU;
@@ -48,6 +53,39 @@ class UniqueUndoTest extends UndoFixture {
         .containsExactly(
             "PROBLEM " + ANN + ": left mail, since another entry has its old value",
             "UNDONE " + ANN + ": voided userPassword");
+  }
+
+  private static String unix(String dn, int number) {
+    return modify(
+        dn,
+        "add: objectClass|objectClass: posixAccount|-|add: gidNumber|gidNumber: 5|-"
+            + "|add: homeDirectory|homeDirectory: /|-|add: uidNumber|uidNumber: "
+            + number);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNumberReturnsFromAnEntryThatHadNone(boolean deleted) {
+    as(admin, person(DEE), person(EVE), unix(DEE, 7001));
+    List<String> before = shown(east);
+    begin();
+    as(
+        job,
+        deleted ? delete(DEE) : modify(DEE, "replace: uidNumber|uidNumber: 7002"),
+        unix(EVE, 7001));
+    assertThat(undo()).hasSize(2).allMatch(line -> line.startsWith("UNDONE"));
+    assertThat(shown(east)).isEqualTo(before);
+    assertThat(undo()).isEmpty();
+  }
+
+  @Test
+  void butNotFromOneThatStillNeedsIt() {
+    as(admin, person(DEE), person(EVE), unix(DEE, 7001));
+    begin();
+    as(job, delete(DEE), unix(EVE, 7001));
+    as(admin, modify(EVE, "add: loginShell|loginShell: /bin/sh"));
+    assertThat(undo()).contains("PROBLEM " + DEE + ": not undeleted: uidNumber 7001 is taken");
+    assertThat(east.values(EVE, "uidNumber")).containsExactly("7001");
   }
 
   private static String mail(String dn, String name) {
