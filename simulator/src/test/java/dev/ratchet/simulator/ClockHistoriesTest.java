@@ -1,6 +1,7 @@
 package dev.ratchet.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.port.Notice;
@@ -59,6 +60,16 @@ class ClockHistoriesTest {
     story.server("A").resumeHidden(setsWallClock);
     story.seconds(setsWallClock ? 0 : 2);
     assertDatedInOrder(story, "B", "A", "C");
+  }
+
+  /** A known issue, so the check is expected to fail. */
+  @Test
+  void aWriteJustAfterAPauseThatNoClockShowsIsDatedEarly() {
+    Story story = Story.of(3);
+    story.server("A").pause();
+    story.seconds(0.7);
+    story.server("A").resumeHidden(false);
+    assertThatThrownBy(() -> assertIsRight(story, "A")).hasMessageContaining("wrongly by -");
   }
 
   @Test

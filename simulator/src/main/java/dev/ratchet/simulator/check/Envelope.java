@@ -2,7 +2,6 @@ package dev.ratchet.simulator.check;
 
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.Control;
-import dev.ratchet.replication.record.MemberRecord;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
@@ -23,9 +22,11 @@ import java.util.stream.Stream;
  * partitions never weaken a promise.
  */
 public final class Envelope implements Observer {
+  /** Clocks agree within a second, of which a reading's own width takes a part. */
+  private static final long AGREEING_MILLIS = 900;
+
   private final TreeMap<Stamp, List<String>> voterSets = new TreeMap<>();
   private final Map<Integer, Stamp> settlements = new HashMap<>();
-  private final Set<MemberRecord.Proposed> memberLists = new HashSet<>();
   private final Set<String> lost = new HashSet<>();
   private final Set<String> unheard = new HashSet<>();
   private final Set<String> dead = new HashSet<>();
@@ -82,8 +83,7 @@ public final class Envelope implements Observer {
 
   /** Whether a server may answer without the change, because those that it would ask were lost. */
   public boolean mayBeMissed(Fact fact) {
-    return restored
-        || votersLost
+    return mayBeGone(fact)
         || (overlapping && silentLoss)
         || (lostTwoCopies(fact) && !everywhere.get(fact.index()));
   }
@@ -127,7 +127,8 @@ public final class Envelope implements Observer {
   /**
    * Whether the dead leave a bare majority of such a set, which needs a voter of another site that
    * could not fetch back its votes. Nothing then shows that this voter has not forgotten a rescue.
-   * Two majorities of an even set share two voters, so one is enough there.
+   * Two majorities of an even set share two voters, so one is enough there. This is the known issue
+   * of half a site that says busy.
    */
   public boolean lacksSureVoters(List<Machine> living, String site) {
     return setsInForce(living)
@@ -143,7 +144,7 @@ public final class Envelope implements Observer {
     return set.size() - count(set, dead) - (set.size() / 2 + 1);
   }
 
-  private Stream<List<String>> setsInForce(List<Machine> living) {
+  Stream<List<String>> setsInForce(List<Machine> living) {
     Stamp settled =
         settlements.entrySet().stream()
             .filter(settlement ->
@@ -166,11 +167,20 @@ public final class Envelope implements Observer {
     unvouched.add(machine);
   }
 
-  /** Whether the dead are two thirds of a list that was proposed for the site. */
-  public boolean lacksRescueGroup(String site) {
-    return memberLists.stream()
-        .anyMatch(it ->
-            it.site().equals(site) && 3 * count(it.members(), dead) >= 2L * it.members().size());
+  /** Whether the clocks of the living voters differ so that they leave the median open. */
+  public boolean lacksMedianClock(List<Machine> living) {
+    return setsInForce(living)
+        .anyMatch(set -> {
+          long[] errors =
+              living.stream()
+                  .filter(machine -> set.contains(machine.address()))
+                  .mapToLong(Machine::clockError)
+                  .sorted()
+                  .toArray();
+          int majority = set.size() / 2 + 1;
+          return errors.length >= majority
+              && errors[majority - 1] - errors[errors.length - majority] > AGREEING_MILLIS;
+        });
   }
 
   /** Whether some server can still vouch that not all were reverted. */
@@ -190,8 +200,6 @@ public final class Envelope implements Observer {
       countVoters();
     } else if (record instanceof Control.Settlement settlement) {
       settlements.put(fact.index(), settlement.proposal());
-    } else if (record instanceof MemberRecord.Proposed list) {
-      memberLists.add(list);
     } else if (record instanceof Control.UnheardList list) {
       unheard.addAll(list.servers());
     }

@@ -7,7 +7,9 @@ import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
 import dev.ratchet.simulator.world.Scheduler;
 import dev.ratchet.simulator.world.Violation;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Promise 2. Within 60 s of a heal, and with no client traffic, all servers have applied the same
@@ -18,6 +20,9 @@ public final class ReplicasConverge implements Observer {
   public static final long LIMIT = 60 * Scheduler.SECOND;
 
   private final Facts facts;
+
+  /** Those whose disks have been short of room since the cluster settled. */
+  private final Set<Machine> lackedRoom = new HashSet<>();
 
   public ReplicasConverge(Facts facts) {
     this.facts = facts;
@@ -48,8 +53,18 @@ public final class ReplicasConverge implements Observer {
   }
 
   @Override
+  public void roomChanged(Machine machine) {
+    lackedRoom.add(machine);
+  }
+
+  @Override
+  public void settled(List<Machine> machines) {
+    lackedRoom.clear();
+  }
+
+  @Override
   public void noted(Machine machine, Notice notice, String text) {
-    if (notice == Notice.ALARM && !(text.startsWith("No room") && machine.everLackedRoom())) {
+    if (notice == Notice.ALARM && !(text.startsWith("No room") && lackedRoom.contains(machine))) {
       throw new Violation(NAME, machine + " raised an alarm: " + text);
     }
   }

@@ -14,6 +14,7 @@ import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.Placement;
 import dev.ratchet.simulator.check.ClonesLeaveCleanly;
 import dev.ratchet.simulator.check.Envelope;
+import dev.ratchet.simulator.check.GateNeeds;
 import dev.ratchet.simulator.check.IdsNeverRepeat;
 import dev.ratchet.simulator.check.OneOwner;
 import dev.ratchet.simulator.check.OperatorsPrevail;
@@ -45,6 +46,7 @@ public final class Cluster {
   public final World world;
   public final Envelope envelope = new Envelope();
 
+  final GateNeeds gates = new GateNeeds(envelope);
   final ReplicasConverge convergence;
   public final SavedInTwoSites sites;
   public final ServersReidentify identities;
@@ -82,6 +84,7 @@ public final class Cluster {
     world.watch(clones);
     world.watch(new OperatorsPrevail(world.facts));
     world.watch(new OneOwner(envelope));
+    world.watch(gates);
     world.watch(envelope);
   }
 

@@ -144,7 +144,8 @@ final class Recovery {
   }
 
   /**
-   * A damaged disk and a suspect witness cannot tell whether that witness ever had the damaged end.
+   * A known issue: a damaged disk and a suspect witness wait for each other, since neither can tell
+   * whether that witness ever had the damaged end.
    */
   private boolean waitsForASuspect(Machine damaged) {
     return damaged.replica() instanceof Replica core
@@ -156,10 +157,10 @@ final class Recovery {
                     && other.status().waitingFor().contains(damaged.address()));
   }
 
-  /** Only where most clocks disagree, and no run is left that knew the time. */
+  /** Only where the voters' clocks give no time, and a server lacks it for that reason. */
   private boolean setClocks() {
     boolean needed =
-        living.stream().anyMatch(machine -> machine.clockError() != 0)
+        cluster.envelope.lacksMedianClock(living)
             && living.stream()
                 .anyMatch(machine -> machine.serving() && !Cluster.status(machine).knowsTime());
     if (needed) {
@@ -179,48 +180,41 @@ final class Recovery {
     return true;
   }
 
-  /**
-   * Only for a repair or a gate that waits for the dead, of a suspect or of a start that finds no
-   * two servers serving or no quorum alive, a strict site that they leave cut off, a site whose
-   * status names them and that has no rescue group left, when they are half of a voter set, or when
-   * pools wait for them after the loss of most voters.
-   */
+  /** Only when they are half of a voter set, or a server rightly waits for one of them. */
   private boolean declareDeadGone() {
-    List<String> dead =
-        cluster.world.machines().stream().filter(Machine::dead).map(Machine::address).toList();
+    List<Machine> dead = cluster.world.machines().stream().filter(Machine::dead).toList();
     boolean needed = cluster.envelope.lacksVoters(living);
-    boolean fewServe = living.stream().filter(Machine::serving).count() < 2;
     Machine desk = null;
     for (Machine machine : living) {
-      Replica replica = machine.replica();
-      ReplicaStatus status = replica == null ? null : replica.status();
-      if (status != null && status.state() == ReplicaStatus.State.SEEDING) {
-        needed |= status.waitingFor().stream().anyMatch(dead::contains);
-      } else if (status != null) {
-        needed |=
-            (status.identity().suspect() || fewServe)
-                && status.waitingFor().stream().anyMatch(dead::contains);
-        needed |=
-            status.state() == ReplicaStatus.State.AT_GATE
-                && lacksQuorum(status.inSite().members(), dead);
-        needed |= status.lacksIds() && cluster.envelope.awaitsTheDeadAfterLostVoters();
-        needed |= machine.refusesWhenCutOff() && status.inSite().cutOff() && !dead.isEmpty();
-        needed |=
-            dead.stream().anyMatch(status.inSite().refusal()::contains)
-                && (cluster.envelope.lacksRescueGroup(machine.site())
-                    || cluster.envelope.lacksSureVoters(living, machine.site()));
-        desk = desk == null || (machine.serving() && !desk.serving()) ? machine : desk;
+      if (machine.replica() instanceof Replica core) {
+        ReplicaStatus status = core.status();
+        needed |= dead.stream().anyMatch(it -> rightlyWaits(machine, status, it));
+        if (status.state() != ReplicaStatus.State.SEEDING) {
+          desk = desk == null || (machine.serving() && !desk.serving()) ? machine : desk;
+        }
       }
     }
     if (!needed || desk == null) {
       return false;
     }
-    dead.forEach(desk::declareGone);
+    dead.stream().map(Machine::address).forEach(desk::declareGone);
     return true;
   }
 
-  private static boolean lacksQuorum(List<String> members, List<String> dead) {
-    return 3 * members.stream().filter(dead::contains).count() > members.size();
+  /**
+   * A gate or a repair may wait for whom it needs, pools after the loss of most voters, and a
+   * strict site for another site. A site may refuse if it has no rescue group left, or by a known
+   * issue, if a restart has left it no sure voters.
+   */
+  private boolean rightlyWaits(Machine machine, ReplicaStatus status, Machine dead) {
+    String site = machine.site();
+    return (status.waitingFor().contains(dead.address())
+            && cluster.gates.needs(machine, dead, living))
+        || (status.lacksIds() && cluster.envelope.awaitsTheDeadAfterLostVoters())
+        || (machine.refusesWhenCutOff() && status.inSite().cutOff() && !dead.site().equals(site))
+        || (status.inSite().refusal().contains(dead.address())
+            && (cluster.gates.lacksRescueGroup(site, living)
+                || cluster.envelope.lacksSureVoters(living, site)));
   }
 
   /** A client that repeats one request at one server until it succeeds. */

@@ -9,6 +9,7 @@ import dev.ratchet.replication.port.Timing;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.port.VoterTiming;
 import dev.ratchet.replication.port.WanTiming;
+import dev.ratchet.simulator.check.DatesAreRight;
 import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.Conditions;
 import dev.ratchet.simulator.world.Machine;
@@ -71,6 +72,7 @@ public final class Simulation {
     Conditions conditions = conditions(servers);
     tuning = tuning(takenPools + freePools);
     cluster = new Cluster(worldSeed, conditions, tuning, random.nextInt(16) > 0);
+    cluster.world.watch(new DatesAreRight(cluster.world.machines()));
     if (random.nextInt(8) == 0) {
       cluster.refuseWhenCutOff();
     }

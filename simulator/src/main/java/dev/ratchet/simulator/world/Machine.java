@@ -37,10 +37,11 @@ public final class Machine {
   private long token;
   private @Nullable Long replayedEntropy;
   private long clockErrorMillis;
+  private long mostFast;
+  private long mostSlow;
   private Drift slew = Drift.NONE;
   private Drift oscillator = Drift.NONE;
   private Room room = Room.PLENTY;
-  private boolean everLackedRoom;
   private boolean powered;
   private boolean used;
   private boolean paused;
@@ -134,6 +135,7 @@ public final class Machine {
       process.hideUptime(millis, slewedMillis() - slewedAtPause);
       uptimeHiddenAt = now();
       if (!setsWallClock) {
+        noteClock();
         clockErrorMillis -= millis;
         hiddenPauseEndedAt = now();
       }
@@ -261,8 +263,23 @@ public final class Machine {
     return clockErrorMillis + gainedMillis();
   }
 
+  /** The most that its wall clock has ever been fast, in milliseconds. */
+  public long mostFast() {
+    return Math.max(mostFast, clockError());
+  }
+
+  public long mostSlow() {
+    return Math.max(mostSlow, -clockError());
+  }
+
+  private void noteClock() {
+    mostFast = mostFast();
+    mostSlow = mostSlow();
+  }
+
   public void setClockError(long millis) {
     world.tell(this, "has a clock that is off by " + millis + " ms");
+    noteClock();
     clockErrorMillis = millis - gainedMillis();
   }
 
@@ -270,12 +287,14 @@ public final class Machine {
   public void slewClocks(int percent) {
     if (percent != slew.percent()) {
       world.tell(this, "has its clocks slewed by " + percent + "%");
+      noteClock();
       slew = slew.from(now(), percent);
     }
   }
 
   /** The same by a fault of its hardware, which nothing on the machine can measure. */
   public void detuneClocks(int percent) {
+    noteClock();
     oscillator = oscillator.from(now(), percent);
   }
 
@@ -341,12 +360,8 @@ public final class Machine {
     if (room != left) {
       world.tell(this, "has disk room: " + left);
       room = left;
-      everLackedRoom = true;
+      world.observers.forEach(observer -> observer.roomChanged(this));
     }
-  }
-
-  public boolean everLackedRoom() {
-    return everLackedRoom;
   }
 
   /** A client's request. It gets no answer unless the server serves. */

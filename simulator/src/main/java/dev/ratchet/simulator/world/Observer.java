@@ -38,6 +38,9 @@ public interface Observer {
   /** The machine has told a peer how it stands. */
   default void pulsed(Machine machine, Message.Pulse pulse) {}
 
+  /** Its disk has filled up, or has room again. */
+  default void roomChanged(Machine machine) {}
+
   default void tokenChanged(Machine machine) {}
 
   /** The machine's state was replaced, in a way that its server can detect or else cannot. */
