@@ -7,7 +7,6 @@ import dev.ratchet.history.Event;
 import dev.ratchet.history.Query;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.schema.Types;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,15 +40,14 @@ final class EntryPast {
   private @Nullable Event renamedBy;
 
   /**
-   * Stamps give the order in which servers merge changes. What servers do by themselves is nobody's
-   * word. An earlier undo of all or some of the same changes counts as the author's own work, since
-   * what it put back may be unwanted by now.
+   * What servers do by themselves is nobody's word. An earlier undo of all or some of the same
+   * changes counts as the author's own work, since what it put back may be unwanted by now.
    */
   EntryPast(List<Event> events, Query undone, Function<String, Meanings> meanings) {
     this.meanings = meanings;
     passwords = new PasswordOrigins(events, undone);
     UndoSpan span = UndoSpan.of(undone);
-    for (Event event : events.stream().sorted(Comparator.comparing(Event::stamp)).toList()) {
+    for (Event event : ReplayOrder.of(events, meanings)) {
       if (event.kind() == Event.Kind.UNDELETE) {
         // It may have given the entry another name or number, and does not say so.
         name = renamed ? name : null;
@@ -116,7 +114,7 @@ final class EntryPast {
     if (event.author().hasProxy()) {
       accounts.add(event.author().account());
     }
-    authorsLastVersion = event.stamp().version();
+    authorsLastVersion = Math.max(authorsLastVersion, event.stamp().version());
     switch (event.kind()) {
       case ADD, DELETE, UNDELETE -> firstOfLife = firstOfLife == null ? event.kind() : firstOfLife;
       case RENAME -> {

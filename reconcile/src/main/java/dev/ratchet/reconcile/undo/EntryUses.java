@@ -175,9 +175,7 @@ final class EntryUses {
 
     private void note(Event event, EventText text) {
       newestVersion = Math.max(newestVersion, event.stamp().version());
-      if (EntryPast.isUndone(event, undone)
-          || event.author().isServer()
-          || UndoSpan.of(undone).includes(UndoSpan.of(event.author().command()))) {
+      if (event.author().isServer() || UndoSpan.of(undone).takesBack(event)) {
         return;
       }
       for (ValueChange change : event.values()) {

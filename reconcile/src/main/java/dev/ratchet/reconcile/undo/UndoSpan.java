@@ -1,6 +1,8 @@
 package dev.ratchet.reconcile.undo;
 
 import dev.ratchet.directory.change.Author;
+import dev.ratchet.history.AuthorFilter;
+import dev.ratchet.history.Event;
 import dev.ratchet.history.Query;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,15 @@ record UndoSpan(long sinceMillis, long untilMillis, String author) {
   /** As an {@link Author.Command#subject}. */
   String subject() {
     return sinceMillis + " " + untilMillis + " " + author;
+  }
+
+  /** Whether it is one of those changes, or a write of an undo of all or some of them. */
+  boolean takesBack(Event event) {
+    long time = event.stamp().timeMillis();
+    return (time >= sinceMillis
+            && time <= untilMillis
+            && AuthorFilter.ofKey(author).matches(event.author()))
+        || includes(of(event.author().command()));
   }
 
   boolean includes(@Nullable UndoSpan other) {

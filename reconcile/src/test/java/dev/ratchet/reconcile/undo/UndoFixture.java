@@ -52,6 +52,7 @@ abstract class UndoFixture extends TwoStores {
   private HistoryStore store;
   Caller job;
   Caller admin;
+  String undone = JOB;
   String since;
   Runnable beforeWrite = () -> {};
   Runnable beforeRead = () -> {};
@@ -66,9 +67,11 @@ abstract class UndoFixture extends TwoStores {
         public synchronized void catchUp() {
           List<Change> journal = east.core.journal();
           int from = (int) store.bookmark().usn();
-          if (records && from < journal.size()) {
-            store.record(
-                journal.subList(from, journal.size()), journal.size(), east.directory.schema());
+          // Here a conditional write has the USN of its intent, and would pass for recorded.
+          List<Change> fresh =
+              journal.stream().skip(from).filter(change -> !change.control()).toList();
+          if (records && !fresh.isEmpty()) {
+            store.record(fresh, journal.size(), east.directory.schema());
           }
         }
 
@@ -180,7 +183,7 @@ abstract class UndoFixture extends TwoStores {
           }
         };
     return new AuthorUndo(
-        new Undoing.Request(JOB, since, "", liftBars, dryRun),
+        new Undoing.Request(undone, since, "", liftBars, dryRun),
         east.directory,
         history,
         new OperatorWrites(security, security.operator(), requester, "kim@desk"),
