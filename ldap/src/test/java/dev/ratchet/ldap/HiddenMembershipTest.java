@@ -139,12 +139,11 @@ class HiddenMembershipTest extends OneClinic {
   }
 
   private static List<String> found(LDAPConnection client, String filter) throws LDAPException {
-    String few = "(|(objectClass=groupOfNames)(objectClass=groupOfURLs)%s)";
     String people =
         "(entryDN=%s)(entryDN=%s)(entryDN=%s)(entryDN=%s)"
             .formatted(user(1), user(2), user(3), user(4));
-    return names(
-        client.search(BASE, SearchScope.SUB, "(&" + few.formatted(people) + filter + ")", "1.1"));
+    String few = "(|(objectClass=groupOfNames)(objectClass=groupOfURLs)" + people + ")";
+    return names(client.search(BASE, SearchScope.SUB, "(&" + few + filter + ")", "1.1"));
   }
 
   private static List<String> names(SearchResult result) {

@@ -94,6 +94,19 @@ class BoundUrlsTest extends TwoServers {
   }
 
   @Test
+  void soIsAPlainOneThatAnotherServerHasWrittenBack() {
+    server.core.format = Format.FOURTH;
+    write(server, group(url(ICU)) + "|memberURL: " + url(LAB));
+    server.core.format = Format.FIFTH;
+    heal();
+    String both = "replace: memberURL|memberURL: " + url(ICU) + "|memberURL: " + url(LAB);
+    write(other, modify(GROUP, both));
+    write(server, rename(ICU, "ou=ward", null));
+    write(server, modify(GROUP, "delete: memberURL|memberURL: " + url(WARD)));
+    assertAfterHeal(url(LAB), 1);
+  }
+
+  @Test
   void aDeletedBaseIsSucceededByItsNamesake() {
     write(server, group(url(LAB)), delete(CAT), delete(LAB));
     assertAfterHeal(url(LAB), 0);

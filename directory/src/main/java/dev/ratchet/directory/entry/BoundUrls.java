@@ -8,16 +8,19 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /**
@@ -62,6 +65,23 @@ public record BoundUrls(EntryFinder lookup) {
 
   /** The form in which format 5 stores a URL. */
   public byte[] bind(byte[] value) {
+    return bind(value, dn -> dn);
+  }
+
+  /**
+   * The form that a held URL gets if it is written back on a server which has seen none of the
+   * renames that it has followed. Only plain text gets a new one.
+   */
+  public byte[] writtenBack(Referent held) {
+    if (isImitatedBy(held.stored()) || Arrays.equals(held.stored(), held.shown())) {
+      return held.stored();
+    }
+    Iterator<Dn> now = namesIn(held.shown(), new NameResolver(lookup).schema()).iterator();
+    return bind(held.stored(), dn -> now.hasNext() ? now.next() : dn);
+  }
+
+  /** {@code now} gives the present name of what each name in turn stands for. */
+  private byte[] bind(byte[] value, UnaryOperator<Dn> now) {
     if (value.length > MAX_BYTES) {
       return value;
     }
@@ -73,7 +93,8 @@ public record BoundUrls(EntryFinder lookup) {
             resolver.schema(),
             dn -> {
               byte[] name = dn.toString().getBytes(UTF_8);
-              pairs.add(HEX.formatHex(name) + "," + HEX.formatHex(resolver.bind(name)));
+              byte[] form = resolver.bind(now.apply(dn).toString().getBytes(UTF_8));
+              pairs.add(HEX.formatHex(name) + "," + HEX.formatHex(form));
               return dn;
             });
     return pairs.isEmpty() ? value : (url + MARK + String.join(",", pairs)).getBytes(UTF_8);
@@ -131,17 +152,21 @@ public record BoundUrls(EntryFinder lookup) {
   /** The names in an entry's URLs, as they are now. */
   public static Set<Dn> namesIn(Entry entry) {
     Set<Dn> names = new HashSet<>();
-    for (byte[] url : entry.values(ATTR)) {
-      if (url.length <= MAX_BYTES) {
-        var _ =
-            UrlNames.replace(
-                new String(url, UTF_8),
-                entry.schema(),
-                dn -> {
-                  names.add(dn);
-                  return dn;
-                });
-      }
+    entry.values(ATTR).forEach(url -> names.addAll(namesIn(url, entry.schema())));
+    return names;
+  }
+
+  private static List<Dn> namesIn(byte[] url, Schema schema) {
+    List<Dn> names = new ArrayList<>();
+    if (url.length <= MAX_BYTES) {
+      var _ =
+          UrlNames.replace(
+              new String(url, UTF_8),
+              schema,
+              dn -> {
+                names.add(dn);
+                return dn;
+              });
     }
     return names;
   }

@@ -63,8 +63,11 @@ final class UrlBinder {
           }
           for (Referent other :
               held.getOrDefault(ValueList.normal(ATTR, value.value()), List.of())) {
-            if (settled.add(ByteBuffer.wrap(other.stored()))) {
-              bound.add(new Edit.Value(ATTR.name(), other.stored(), false));
+            byte[] elsewhere = binds && !value.present() ? urls.writtenBack(other) : other.stored();
+            for (byte[] form : List.of(other.stored(), elsewhere)) {
+              if (settled.add(ByteBuffer.wrap(form))) {
+                bound.add(new Edit.Value(ATTR.name(), form, false));
+              }
             }
           }
         }
