@@ -43,6 +43,25 @@ class BarUndoTest extends UndoFixture {
     assertThat(signsIn(dee, "pw")).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"|ratchetMaxIdle: 0", ""})
+  void aLimitThatWasLongOffCountsFromItsReturn(String limit) {
+    String policy = "cn=policy,cn=config";
+    String dee = "uid=dee,o=h";
+    as(
+        admin,
+        person(dee),
+        "dn: " + policy + "|objectClass: ratchetPolicy|ratchetMaxIdle: 3600|member: " + dee);
+    begin();
+    as(job, modify(policy, "replace: ratchetMaxIdle" + limit));
+    passOnBoth(4_000_000);
+    assertThat(signsIn(dee, "pw")).isTrue();
+    assertThat(undo()).singleElement().asString().startsWith("UNDONE");
+    assertThat(undo()).isEmpty();
+    assertThat(east.values(policy, "ratchetMaxIdle")).containsExactly("3600");
+    assertThat(signsIn(dee, "pw")).isTrue();
+  }
+
   @Test
   void aDisableThatWasLiftedBeforeTheJobStaysLifted() {
     save(

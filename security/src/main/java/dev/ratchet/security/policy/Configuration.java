@@ -104,6 +104,11 @@ public final class Configuration {
 
   /** Completes a modify that changes a policy's idle limit, so that it wakes no dormant account. */
   public List<Mod> keepingIdleTime(Entry current, List<Mod> mods, long now) {
+    if (current.isWithin(EntryId.CONFIG)
+        && shortestIdleMillis() == 0
+        && IdleLimit.returnsAfterLong(current, mods, now)) {
+      return IdleLimit.startingAnew(mods);
+    }
     return current.isWithin(EntryId.CONFIG) && IdleLimit.isChangedBy(mods)
         ? IdleLimit.keepingStart(current, mods, current().entries.policies.generalMaxIdleSetAt, now)
         : mods;

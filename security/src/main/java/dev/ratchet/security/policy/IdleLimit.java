@@ -56,6 +56,30 @@ final class IdleLimit {
     return Stream.concat(mods.stream(), Stream.of(start)).toList();
   }
 
+  /**
+   * Whether a modify sets a limit where there has been none for over half of its length. Unless
+   * another policy has kept the recording on, an old start would then bar active accounts too.
+   */
+  static boolean returnsAfterLong(Entry policy, List<Mod> mods, long now) {
+    return !isOn(policy)
+        && writtenAt(policy) > 0
+        && mods.stream()
+            .filter(mod -> mod.kind() != Mod.Kind.DELETE && mod.attr().equals(LIMIT))
+            .flatMap(mod -> mod.values().stream())
+            .anyMatch(value ->
+                PolicySetting.parse(value) instanceof Long seconds
+                    && seconds > 0
+                    && (now - writtenAt(policy)) / 1000 > seconds / 2);
+  }
+
+  /** A modify, without the start that an undo or a backup brings. */
+  static List<Mod> startingAnew(List<Mod> mods) {
+    return Stream.concat(
+            mods.stream().filter(mod -> !mod.attr().type().equals(Types.IDLE_SINCE)),
+            Stream.of(Mod.discard(Types.IDLE_SINCE)))
+        .toList();
+  }
+
   static boolean isChangedBy(List<Mod> mods) {
     return ModifiedValues.touches(mods, LIMIT.type())
         && !ModifiedValues.touches(mods, Types.IDLE_SINCE);
