@@ -57,7 +57,7 @@ final class EntryPast {
         byServer(valuesOf(event));
       } else if (span.includes(UndoSpan.of(event.author().command()))) {
         byAuthor(event);
-        valuesOf(event).forEach(change -> attribute(change).byUndo(change, event));
+        valuesOf(event).forEach(change -> byUndo(change, event));
       } else if (isUndone(event, undone)) {
         byAuthor(event);
         valuesOf(event)
@@ -67,6 +67,20 @@ final class EntryPast {
       }
     }
     attributes.values().forEach(AttributePast::settle);
+  }
+
+  /** The server drops the start of an idle limit that was long off. No later run may restore it. */
+  private void byUndo(ValueChange change, Event event) {
+    if (isIdleStartBesideLimit(change, event) && change.after().isEmpty()) {
+      attribute(change).byOther(change, event);
+    } else {
+      attribute(change).byUndo(change, event);
+    }
+  }
+
+  private static boolean isIdleStartBesideLimit(ValueChange change, Event event) {
+    return change.attribute().equals(Types.IDLE_SINCE.name())
+        && event.values().stream().anyMatch(other -> other.attribute().equals(IDLE_LIMIT));
   }
 
   /** A server's write of ends says that those members have left. */
@@ -91,9 +105,7 @@ final class EntryPast {
 
   /** The first change of an idle limit only writes down the start that the limit had already. */
   private static ValueChange asMeant(ValueChange change, Event event) {
-    return change.attribute().equals(Types.IDLE_SINCE.name())
-            && change.before().isEmpty()
-            && event.values().stream().anyMatch(other -> other.attribute().equals(IDLE_LIMIT))
+    return isIdleStartBesideLimit(change, event) && change.before().isEmpty()
         ? new ValueChange(change.attribute(), change.form(), change.after(), change.after())
         : change;
   }
