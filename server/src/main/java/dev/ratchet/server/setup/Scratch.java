@@ -10,7 +10,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /**
@@ -37,10 +39,13 @@ public final class Scratch implements AutoCloseable {
   }
 
   private Scratch(String prefix) throws IOException {
-    Path temporary = Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp"));
+    this(Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp")), prefix);
+  }
+
+  Scratch(Path temporary, String prefix) throws IOException {
     Path own = Files.createTempDirectory(temporary, prefix);
     // After a signal the command is still making files, which it cannot once the folder has moved.
-    cleanup = new Cleanup(() -> delete(Files.move(own, Path.of(own + ".ended"))));
+    cleanup = new Cleanup(() -> end(Files.move(own, Path.of(own + ".ended"))));
     deleteAbandoned(temporary, prefix, own);
     lock = DirectoryLock.forUnpacking(own);
     folder = Files.createDirectory(own.resolve(CONTENT));
@@ -65,6 +70,18 @@ public final class Scratch implements AutoCloseable {
       }
     } catch (IOException | UncheckedIOException | RefusedException inUse) {
       // Its own command deletes it.
+    }
+  }
+
+  /** The content goes while the lock's file is there, so that no other command begins on it. */
+  private static void end(Path own) throws IOException {
+    if (Files.exists(own.resolve(CONTENT))) {
+      delete(own.resolve(CONTENT));
+    }
+    try {
+      delete(own);
+    } catch (DirectoryNotEmptyException | NoSuchFileException taken) {
+      // Another command has put a lock of its own there, and deletes the rest.
     }
   }
 
