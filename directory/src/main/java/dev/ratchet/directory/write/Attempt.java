@@ -20,6 +20,8 @@ import dev.ratchet.model.Invariant;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -353,7 +355,12 @@ final class Attempt implements Write {
       return swaps ? arrived - 1 : draft.timeMillis();
     }
     WriteDates.Newer newer = writer.dates().newerThan(arrived, draft.timeMillis());
-    if (newer.anyUnder(checked, job.judgedByCondition(), writer.directory().schema())
+    Set<AttributeType> judged = job.judgedByCondition();
+    Schema schema = writer.directory().schema();
+    if (newer.anyUnder(checked, judged, schema)
+        || (job.update() instanceof ParsedWrite.Delete
+            && checked.before() instanceof Entry doomed
+            && newer.anyIn(doomed, judged, schema))
         || namesFound.stream().anyMatch(newer::has)) {
       throw Requester.overtaken();
     }

@@ -136,6 +136,14 @@ final class WriteDates {
       return !seenIsJudged && has(plan.seenVersion(), _ -> true);
     }
 
+    /** The same for a delete, which overwrites every attribute in the entry's record. */
+    boolean anyIn(Entry entry, Set<AttributeType> judged, Schema schema) {
+      return entry.state().attributes().stream()
+          .filter(held -> !judged.contains(schema.attr(held.name()).type()))
+          .flatMap(WriteDates::stamps)
+          .anyMatch(this::has);
+    }
+
     private boolean hasWhole(WholeSet set) {
       return spans(wholeSets.getOrDefault(set, 0L)) || spans(unknownMillis);
     }
@@ -187,6 +195,16 @@ final class WriteDates {
       return latestFirst.stream()
           .anyMatch(it -> it.arrivedMillis <= afterMillis && change.test(it));
     }
+  }
+
+  private static Stream<Stamp> stamps(AttributeState held) {
+    return switch (held) {
+      case AttributeState.Whole whole -> Stream.of(whole.stamp());
+      case StampedValues set ->
+          Stream.concat(
+              Stream.ofNullable(set.replaced()),
+              set.elements().stream().map(StampedValues.Element::stamp));
+    };
   }
 
   private static Map<String, List<Edit>> byAttribute(List<Edit> edits) {

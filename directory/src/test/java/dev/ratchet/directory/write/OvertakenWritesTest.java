@@ -152,6 +152,22 @@ class OvertakenWritesTest extends StallingServer {
   }
 
   @Test
+  void aNewerEditOvertakesADeleteAndOneThatWasAheadOfItDoesNot() {
+    here.core.pass(500);
+    here.save(
+        modify(ANN, "replace: title|title: rehired"),
+        modify(BOB, "add: description|description: rehired"));
+    here.core.pass(500);
+    assertThat(afterWaiting(1000, modify(CAT, "replace: title|title: leaver")))
+        .isEqualTo(ResultCode.SUCCESS);
+
+    assertThat(afterWaiting(1000, delete(ANN))).isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(afterWaiting(1000, delete(BOB))).isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(afterWaiting(1000, delete(CAT))).isEqualTo(ResultCode.SUCCESS);
+    assertThat(afterWaiting(500, delete(ANN))).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
   void aNewEntryOfItsNameOvertakesADelete() {
     here.core.pass(500);
     here.save(delete(BOB), person(BOB));
