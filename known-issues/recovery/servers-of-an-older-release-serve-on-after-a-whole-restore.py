@@ -26,7 +26,9 @@ def main() -> str:
     if not os.path.exists(OLD + "/ratchet"):
         raise Stop("this needs a built checkout of 0.5.0")
     os.chdir(OLD)
-    with Lab(3, entries=[person("ann")], heap="384m", settings=["cache-size=32M"]) as lab:
+    with Lab(
+        3, entries=[person("ann")], heap="384m", settings=["cache-size=32M"]
+    ) as lab:
         lab.command("status", "--check", "--wait", "60")
         file = backup(lab)
         lab("stop", *lab.ports)

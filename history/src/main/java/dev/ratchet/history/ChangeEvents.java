@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out the events of one change. No secret value leaves this class. */
 final class ChangeEvents {
+  /** A replace of them is stored as edits of single values. */
+  private static final String KEYS = "sshPublicKey";
+
   private final Stamp stamp;
   private final Provenance provenance;
   private final Schema schema;
@@ -105,6 +108,9 @@ final class ChangeEvents {
         .members()
         .forEach(members ->
             changes.put(members.attribute(), relisted(members, changes.get(members.attribute()))));
+    if (provenance.wholeSets().contains(KEYS)) {
+      changes.put(KEYS, relisted(new KeptValues.KeptMembers(KEYS, null), changes.get(KEYS)));
+    }
     List<ValueChange> kept = new ArrayList<>(changes.size());
     changes.forEach((attribute, change) -> {
       AttributeType type = schema.attr(attribute).type();

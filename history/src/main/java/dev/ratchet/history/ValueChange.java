@@ -22,7 +22,9 @@ public record ValueChange(String attribute, Form form, List<byte[]> before, List
      * PasswordLineage}.
      */
     SECRET,
-    /** A replace of very many members. The lists have only those that it removed and added. */
+    /**
+     * A replace of keys, or of very many members. The lists have only what it removed and added.
+     */
     RELISTED
   }
 

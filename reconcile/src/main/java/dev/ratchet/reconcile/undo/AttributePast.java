@@ -83,7 +83,10 @@ final class AttributePast {
   }
 
   void byAuthor(ValueChange recorded, Event event) {
-    ValueChange change = meanings.areMembers() ? asEdit(recorded) : recorded;
+    ValueChange change =
+        meanings.areMembers() || recorded.form() == ValueChange.Form.RELISTED
+            ? asEdit(recorded)
+            : recorded;
     voided = false;
     authorsFirst = authorsFirst == null ? event : authorsFirst;
     authorsLast = event;
@@ -158,6 +161,11 @@ final class AttributePast {
       written.removeAll(authors);
       wanted.keySet().retainAll(authors);
       written.forEach(value -> wanted.put(value, false));
+    } else if (change.form() == ValueChange.Form.RELISTED) {
+      // No key comes back past a replace. One of the author's that it left may have been unseen.
+      written.addAll(keys(toMake(true)));
+      written.forEach(value -> wanted.put(value, false));
+      overrules = authors.removeAll(written);
     } else {
       overrules = !authors.isEmpty() || form != ValueChange.Form.EDITED;
       wanted.clear();

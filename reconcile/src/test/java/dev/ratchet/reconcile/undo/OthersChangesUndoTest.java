@@ -14,6 +14,7 @@ import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.hashing.SiteHelp;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -104,6 +105,21 @@ class OthersChangesUndoTest extends UndoFixture {
 
     assertThat(undo()).containsExactly("UNDONE " + ANN + ": set sn");
     assertThat(east.values(ANN, "sn")).containsExactly("Good");
+  }
+
+  @Test
+  void noKeyComesBackPastALaterReplace() {
+    String keys = "replace: sshPublicKey|sshPublicKey: ";
+    for (String dn : List.of(ANN, BOB)) {
+      as(admin, modify(dn, "add: objectClass|objectClass: ldapPublicKey|-|" + keys + "old"));
+    }
+    begin();
+    as(job, modify(ANN, keys + "wrong"), modify(BOB, keys + "wrong"));
+    as(admin, modify(ANN, keys + "new"));
+    undo();
+    assertThat(east.values(ANN, "sshPublicKey")).containsExactly("new");
+    assertThat(east.values(BOB, "sshPublicKey")).containsExactly("old");
+    assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
   }
 
   @Test
