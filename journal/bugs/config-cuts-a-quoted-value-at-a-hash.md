@@ -6,6 +6,6 @@
 
 **Cause.** `Config.readFile` cut the comment before it looked for quotes. `Values.endpoint` refused only a slash or a space in a host.
 
-**Fix.** A value in quotes runs to its closing quote. A host may have only the characters of names and IP addresses.
+**Fix.** No comment begins before the closing quote. A first try took the last quote of the line for that, and so joined a comment that ended in a quote to its setting. A model caught that on a real server. A host may have only the characters of names and IP addresses.
 
 **Test.** `ConfigTest.noCommentBeginsBetweenQuotes` and `namesAWrongLineAndItsFix`.

@@ -279,6 +279,21 @@ final class ClientsTest {
   }
 
   @Test
+  void aFullCountEndsConnectionsOnceNoSourceJudgesTheGuesses() throws Exception {
+    String name = person("ferry", true);
+    try (Machine ferry = hospital.addClinic("ferry", List.of("staff"));
+        LDAPConnection client = ferry.connectAs(name)) {
+      for (int i = 0; i < 3; i++) {
+        assertThat(ferry.bind(name, "guess " + i)).isEqualTo(INVALID_CREDENTIALS);
+        assertThat(ferry.source().bind(name, password(name))).isEqualTo(SUCCESS);
+      }
+      ferry.cutOff();
+      assertThat(ferry.bindOnce(name, "one more")).isEqualTo(INVALID_CREDENTIALS);
+      assertThat(search(client)).isEqualTo(ResultCode.INSUFFICIENT_ACCESS_RIGHTS);
+    }
+  }
+
+  @Test
   void itClosesAtItsOfflineLimitThroughARestartAndOpensWhenTheLinkIsBack() throws Exception {
     assertThat(Setting.OFFLINE_LIMIT.defaultValue()).isEqualTo("72h");
     try (Machine brief = hospital.addClinic("brief", List.of("staff"), "--offline-limit=2s")) {

@@ -57,4 +57,9 @@ public final class ReadOnlyAccounts {
   public void noteSignInElsewhere(long account) {
     authenticator.forgetGuesses(account);
   }
+
+  /** See {@link Lockouts#leftUnjudged}. */
+  public void noteNoVerdict(long account) {
+    lockouts.leftUnjudged(account);
+  }
 }

@@ -55,10 +55,10 @@ class FormatTest {
 
   /** Exports from before format 5 had no marks, and listed no deleted numbers. */
   private static String withComments(String entries, String leaversNumber) {
-    String numbers = "# A deleted entry had gidNumber 100\n# A deleted entry had uidNumber %s\n";
+    String numbers = "# A deleted entry had gidNumber 100\n# A deleted entry had uidNumber ";
     return "# Start of a Ratchet export. It is whole only if its last line says so.\n\n"
         + entries
-        + (leaversNumber == null ? "" : numbers.formatted(leaversNumber))
+        + (leaversNumber == null ? "" : numbers + leaversNumber + "\n")
         + "# End of the Ratchet export. It is whole.\n";
   }
 }

@@ -98,7 +98,13 @@ final class SignIns {
             return CompletableFuture.completedFuture(local);
           }
 
-          return ask(account, asked, () -> CompletableFuture.completedFuture(local));
+          return ask(
+              account,
+              asked,
+              () -> {
+                accounts.noteNoVerdict(account.id());
+                return CompletableFuture.completedFuture(local);
+              });
         });
   }
 

@@ -148,6 +148,13 @@ public final class Lockouts {
     }
   }
 
+  /** No full server has judged a password that this one refused, so its own lockout holds whole. */
+  public void leftUnjudged(long id) {
+    unsaved.computeIfPresent(
+        id,
+        (_, it) -> new Unsaved(it.lockedAt, it.end, it.saveFrom, it.password, it.lockStamp, false));
+  }
+
   void forget(long id) {
     unsaved.remove(id);
   }

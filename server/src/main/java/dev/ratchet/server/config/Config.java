@@ -24,8 +24,8 @@ import java.util.regex.Pattern;
 public final class Config {
   private static final String FILE_SOURCE = "file:";
 
-  /** A line whose value is in quotes. No comment begins between them. */
-  private static final Pattern QUOTED_VALUE = Pattern.compile("[^=]*= *([\"'])(.*?)\\1( +#.*| *)");
+  /** A line up to the end of the quotes that its value begins with. No comment begins there. */
+  private static final Pattern QUOTED_START = Pattern.compile("[^=#]*= *([\"']).*?\\1");
 
   /** A value, and the directory that its relative paths start from. */
   private record Value(String text, Path base) {}
@@ -192,7 +192,8 @@ public final class Config {
     Path base = file.toAbsolutePath().resolveSibling("");
     for (int i = 0; i < lines.size(); i++) {
       String text = lines.get(i).replace("\uFEFF", "").replace('\t', ' ').replace('\u00A0', ' ');
-      int comment = (" " + text).indexOf(" #");
+      Matcher quoted = QUOTED_START.matcher(text);
+      int comment = (" " + text).indexOf(" #", quoted.lookingAt() ? quoted.end() : 0);
       String line = (comment < 0 ? text : text.substring(0, comment)).strip();
       if (line.isEmpty()) {
         continue;
@@ -202,9 +203,8 @@ public final class Config {
       if (equals < 0) {
         throw new ConfigException(place + ": expected key = value, but found '" + line + "'");
       }
-      Matcher quoted = QUOTED_VALUE.matcher(text);
-      String value = quoted.matches() ? quoted.group(2) : line.substring(equals + 1).strip();
-      put(place, line.substring(0, equals).strip(), value, base);
+      String value = line.substring(equals + 1).strip();
+      put(place, line.substring(0, equals).strip(), Values.unquoted(value), base);
     }
   }
 

@@ -58,6 +58,14 @@ final class Values {
     return Long.toString(rest) + units.charAt(unit);
   }
 
+  static String unquoted(String value) {
+    boolean quoted =
+        value.length() >= 2
+            && "\"'".indexOf(value.charAt(0)) >= 0
+            && value.charAt(value.length() - 1) == value.charAt(0);
+    return quoted ? value.substring(1, value.length() - 1) : value;
+  }
+
   /** No shell reads the file, so a data directory in ~ would be a new and empty one. */
   private static void path(String value) {
     if (value.startsWith("~") || value.startsWith("$")) {

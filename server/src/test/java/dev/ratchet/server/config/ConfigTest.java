@@ -56,6 +56,7 @@ final class ConfigTest {
         "room = \"Room #2\" | Room #2",
         "room = 'Room #2'  # not 'Room #1' | Room #2",
         "room = Room #2 | Room",
+        "room = 'Old' wing # or 'New' | 'Old' wing",
         "room = 't Hoekje # by the lift | 't Hoekje",
         "room = 'St John's' | St John's"
       })
