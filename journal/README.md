@@ -107,6 +107,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [A write is stamped only while someone waits for it](abandoned-writes.md). Partly replaced by [late-writes](late-writes.md).
 - [Pipelined updates wait only for those that they overlap](pipelined-writes.md)
 - [One server makes all conditional writes](one-owner.md)
+- [How a stalled server judges a write for the owner](late-writes-for-the-owner.md)
 - [A write that has waited must be proven to have no rival](late-writes.md)
 - [Plain writes get a place among the conditional ones](ordering-plain-writes.md)
 - [Values that stay unique across masters](unique-values.md)
@@ -197,6 +198,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [A lockout is kept apart from the permanent lock](lockouts-apart.md)
 - [Other servers' bars take effect, or are refused](foreign-state.md). Partly replaced by [active-directory-views](active-directory-views.md).
 - [A sign-in upgrades a fast hash](hash-upgrades.md)
+- [Recognising an upgraded hash](recognising-an-upgraded-hash.md)
 - [A value that names a hidden entry is hidden](hidden-names.md)
 - [An audit line is written before its answer](audit-before-answer.md)
 - [One password for binds, Kerberos and wifi](one-password.md)
