@@ -9,7 +9,6 @@ import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
-import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.EventText;
 import dev.ratchet.history.History;
@@ -106,13 +105,17 @@ final class EntryUses {
     if (holder.id() == entry.id()) {
       return null;
     }
-    List<AttributeState> names =
-        holder.state().attributes().stream()
-            .filter(held -> Catalog.followsNames(holder.schema().attr(held.name()).type()))
-            .toList();
-    boolean isList = names.stream().mapToInt(held -> held.values().size()).sum() > 1;
-    long version = names.stream().mapToLong(AttributeState::version).max().orElse(0);
-    return (isList ? pastOfList(holder) : new HolderPast()).use(holder, entry.id(), version);
+    HolderPast past = isList(holder) ? pastOfList(holder) : new HolderPast();
+    return past.useInRecord(holder, entry.id());
+  }
+
+  private boolean isList(Entry holder) {
+    return lists.containsKey(holder.id())
+        || holder.state().attributes().stream()
+                .filter(held -> Catalog.followsNames(holder.schema().attr(held.name()).type()))
+                .mapToInt(held -> held.values().size())
+                .sum()
+            > 1;
   }
 
   private static Filter names(Attr attr, Entry entry) {
@@ -134,7 +137,9 @@ final class EntryUses {
 
   private void forEach(Filter filter, Consumer<Entry> visitor) {
     Entry base = Objects.requireNonNull(directory.get(EntryId.BASE));
-    Cursor listing = directory.search(base, Scope.SUBTREE, filter, Access.ALL);
+    // A list's history says who has named what. To match it again would resolve all its names.
+    Access access = (holder, _) -> lists.containsKey(holder.id()) || filter.matches(holder);
+    Cursor listing = directory.search(base, Scope.SUBTREE, filter, access);
     while (!listing.done()) {
       if (listing.next() instanceof Entry holder) {
         visitor.accept(holder);
@@ -152,6 +157,17 @@ final class EntryUses {
     private final Map<Object, Event> byOthers = new HashMap<>();
 
     private long newestVersion = -1;
+    private long readUsn = -1;
+
+    /** For a value in the holder's own record, which any write of it moves to a later USN. */
+    synchronized @Nullable Event useInRecord(Entry holder, long named) {
+      if (holder.row().usn() > readUsn) {
+        history.catchUp();
+        read(holder.id());
+        readUsn = holder.row().usn();
+      }
+      return known(named);
+    }
 
     synchronized @Nullable Event use(Entry holder, Object key, long version) {
       if (version > newestVersion) {
@@ -175,7 +191,10 @@ final class EntryUses {
 
     private void note(Event event, EventText text) {
       newestVersion = Math.max(newestVersion, event.stamp().version());
-      if (event.author().isServer() || UndoSpan.of(undone).takesBack(event)) {
+      // An undo only puts a value back. Whoever wrote that value has an event of their own.
+      if (event.author().isServer()
+          || UndoSpan.of(event.author().command()) != null
+          || EntryPast.isUndone(event, undone)) {
         return;
       }
       for (ValueChange change : event.values()) {

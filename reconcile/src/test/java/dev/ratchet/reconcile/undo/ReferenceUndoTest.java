@@ -1,5 +1,6 @@
 package dev.ratchet.reconcile.undo;
 
+import static dev.ratchet.directory.write.fixture.WritableStore.ADMIN;
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
@@ -131,6 +132,18 @@ class ReferenceUndoTest extends UndoFixture {
     assertThat(east.values(ANN, "manager")).containsExactly(BOSS);
     assertThat(east.values(group, "memberUid")).containsExactly("eve");
     assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
+  }
+
+  @Test
+  void anAddedEntryGoesThoughAnUndoOfSomeoneElseHasNamedItAgain() {
+    as(job, person(BOSS), edit(ANN, "add", "manager", BOSS));
+    as(admin, edit(ANN, "delete", "manager", BOSS));
+    String theJob = undone;
+    undone = ADMIN;
+    undo();
+    assertThat(east.values(ANN, "manager")).containsExactly(BOSS);
+    undone = theJob;
+    assertThat(undo()).contains("UNDONE " + BOSS + ": deleted");
   }
 
   @Test
