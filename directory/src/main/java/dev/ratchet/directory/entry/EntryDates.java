@@ -39,7 +39,7 @@ record EntryDates(Entry entry, PublishedState published, SyncFloor floor) {
         at = at.parent()) {
       if (published.store().row(at.id()) instanceof Row above
           && above.usn() > own
-          && FormerNames.wasEverRenamed(above.state())) {
+          && (at.conflicted() || FormerNames.wasEverRenamed(above.state()))) {
         latest = Math.max(latest, date.applyAsLong(above));
       }
     }

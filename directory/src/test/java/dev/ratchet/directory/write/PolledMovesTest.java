@@ -1,7 +1,9 @@
 package dev.ratchet.directory.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
@@ -11,6 +13,8 @@ import dev.ratchet.schema.Times;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,16 +36,44 @@ class PolledMovesTest {
               "modifyTimestamp>=" + Times.text(1000 * store.directory.published().nowSeconds()));
       store.save(WritableStore.rename("ou=ward,o=h", "ou=ward", "ou=icu,o=h"));
       for (String term : terms) {
-        Filter poll =
-            Filter.compile(com.unboundid.ldap.sdk.Filter.create(term), store.directory.schema());
-        Cursor cursor =
-            store.directory.search(store.entry("ou=icu,o=h"), Scope.CHILDREN, poll, Access.ALL);
-        int found = 0;
-        while (!cursor.done()) {
-          found += cursor.next() == null ? 0 : 1;
-        }
-        assertThat(found).as(term).isEqualTo(people + 1);
+        assertThat(found(store, store.entry("ou=icu,o=h"), term)).as(term).isEqualTo(people + 1);
       }
     }
+  }
+
+  @Test
+  void andThoseBelowAUnitThatHasLostItsName(@TempDir Path one, @TempDir Path other)
+      throws Exception {
+    try (WritableStore east = new WritableStore(one);
+        WritableStore west = new WritableStore(other, 2, east)) {
+      for (WritableStore store : List.of(east, west)) {
+        store.save(WritableStore.unit("ou=ward,o=h"));
+        for (int i = 0; i < 1100; i++) {
+          store.save("dn: uid=p" + i + ",ou=ward,o=h|objectClass: account");
+        }
+      }
+      for (WritableStore store : List.of(east, west)) {
+        long own = store.entry("ou=ward,o=h").id();
+        String term = "uSNChanged>=" + (store.directory.appliedUsn() + 1);
+        store.core.pull((store.equals(east) ? west : east).core);
+        Entry ward = Objects.requireNonNull(store.directory.get(own));
+        if (ward.conflicted()) {
+          assertThat(found(store, ward, term)).isEqualTo(1100);
+          return;
+        }
+      }
+      fail("neither unit has lost its name");
+    }
+  }
+
+  private static int found(WritableStore store, Entry base, String term) throws Exception {
+    Filter poll =
+        Filter.compile(com.unboundid.ldap.sdk.Filter.create(term), store.directory.schema());
+    Cursor cursor = store.directory.search(base, Scope.CHILDREN, poll, Access.ALL);
+    int found = 0;
+    while (!cursor.done()) {
+      found += cursor.next() == null ? 0 : 1;
+    }
+    return found;
   }
 }

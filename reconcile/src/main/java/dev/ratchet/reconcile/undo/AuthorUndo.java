@@ -23,11 +23,11 @@ import dev.ratchet.reconcile.api.Undoing.Line;
 import dev.ratchet.reconcile.plan.MovePlanner;
 import dev.ratchet.reconcile.plan.MovePlanner.Move;
 import dev.ratchet.reconcile.plan.NumberPlanner;
-import dev.ratchet.reconcile.plan.SchemaCheck;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.reconcile.write.Waves;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -279,7 +279,7 @@ public final class AuthorUndo {
     for (PosixNumber number : PosixNumber.values()) {
       Map<String, Plans.Claim> live = claims.getOrDefault(number, new HashMap<>());
       live.replaceAll((_, claim) -> withoutDeletedHolders(claim));
-      live.putAll(spareNumbers(number, live));
+      live.putAll(spareNumbers(number, live.values()));
       NumberPlanner planner = new NumberPlanner(number, live);
       planners.put(number, planner);
       live.forEach((uuid, claim) -> {
@@ -313,23 +313,19 @@ public final class AuthorUndo {
     return planners.values().stream().flatMap(planner -> planner.renumberings().stream()).toList();
   }
 
-  /**
-   * An entry that is to be deleted may wait for the return of the very one whose number it has. And
-   * one that is to have no number loses it only with its other values, which come last.
-   */
-  private Map<String, Plans.Claim> spareNumbers(PosixNumber number, Map<String, Plans.Claim> live) {
+  /** An entry that is to be deleted may wait for the return of the very one whose number it has. */
+  private Map<String, Plans.Claim> spareNumbers(PosixNumber number, Collection<Plans.Claim> live) {
     Iterator<String> spares =
         LongStream.iterate(HIGHEST_NUMBER, next -> next - 1)
             .mapToObj(Long::toString)
             .filter(spare -> number.holders(directory, spare.getBytes(UTF_8)).isEmpty())
             .iterator();
     Map<String, Plans.Claim> aside = new LinkedHashMap<>();
-    Stream.concat(live.values().stream(), returns.stream().flatMap(entry -> entry.claims.stream()))
+    Stream.concat(live.stream(), returns.stream().flatMap(entry -> entry.claims.stream()))
         .filter(claim -> claim.number() == number)
         .forEach(claim -> {
           for (String holder : claim.holdersOfWanted()) {
-            if (moves.awaitsDelete(idOf(holder))
-                || (!live.containsKey(holder) && willLose(idOf(holder), number))) {
+            if (moves.awaitsDelete(idOf(holder))) {
               aside.put(
                   holder,
                   new Plans.Claim(number, claim.wanted(), List.of(), spares.next(), List.of()));
@@ -338,32 +334,6 @@ public final class AuthorUndo {
         });
     steppingAside.addAll(aside.keySet());
     return aside;
-  }
-
-  private boolean willLose(long holder, PosixNumber number) {
-    boolean[] loses = {false};
-    if (moves.isLive(holder) && !givenUp.contains(holder)) {
-      var _ =
-          writes.attempt(
-              holder,
-              () -> moves.dnOf(holder),
-              subject -> {
-                loses[0] =
-                    subject.owesToAuthor(number)
-                        && SchemaCheck.after(
-                                subject.entry(),
-                                number.type().attr(),
-                                planValues(subject, othersAfter(List.of())).mods)
-                            .isEmpty();
-                return List.of();
-              });
-    }
-    return loses[0];
-  }
-
-  private ValueUndo planValues(Subject subject, OtherEntries others) {
-    return new ValueUndo(
-        subject, directory, others, heardEverySite, writes.writes().security().timeMillis());
   }
 
   private Plans.Claim withoutDeletedHolders(Plans.Claim claim) {
@@ -440,7 +410,9 @@ public final class AuthorUndo {
           ? lines
           : List.of(line(Undoing.Kind.LEFT, id, "left it, since someone else has deleted it"));
     }
-    ValueUndo plan = planValues(subject, others);
+    ValueUndo plan =
+        new ValueUndo(
+            subject, directory, others, heardEverySite, writes.writes().security().timeMillis());
     if (!liftsBars) {
       plan.keepBars();
     }

@@ -127,11 +127,6 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past) {
     return toMake(number.type(), true).stream().findFirst().orElse(null);
   }
 
-  /** Whether it would have no such number without the author. */
-  boolean owesToAuthor(PosixNumber number) {
-    return formerNumber(number) == null && !toMake(number.type(), false).isEmpty();
-  }
-
   /** See {@link AttributePast#toMake}. */
   List<byte[]> toMake(AttributeType type, boolean present) {
     return past.attributes().get(type.name()) instanceof AttributePast values

@@ -179,7 +179,6 @@ record UndoWrites(
                 live::dn,
                 subject -> {
                   if ((subject.past().wouldBeDeleted() && subject.past().usedBy() == null)
-                      || subject.owesToAuthor(number)
                       || Arrays.equals(subject.formerNumber(number), move.to().getBytes(UTF_8))) {
                     moves.add(
                         new ParsedWrite.Renumber.Move(

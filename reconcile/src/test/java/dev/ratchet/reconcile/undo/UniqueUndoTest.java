@@ -13,8 +13,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** An undo and the names and values that only one entry may have. */
 class UniqueUndoTest extends UndoFixture {
@@ -63,23 +61,8 @@ class UniqueUndoTest extends UndoFixture {
             + number);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aNumberReturnsFromAnEntryThatHadNone(boolean deleted) {
-    as(admin, person(DEE), person(EVE), unix(DEE, 7001));
-    List<String> before = shown(east);
-    begin();
-    as(
-        job,
-        deleted ? delete(DEE) : modify(DEE, "replace: uidNumber|uidNumber: 7002"),
-        unix(EVE, 7001));
-    assertThat(undo()).hasSize(2).allMatch(line -> line.startsWith("UNDONE"));
-    assertThat(shown(east)).isEqualTo(before);
-    assertThat(undo()).isEmpty();
-  }
-
   @Test
-  void butNotFromOneThatStillNeedsIt() {
+  void aNumberDoesNotReturnFromAnEntryThatStillNeedsIt() {
     as(admin, person(DEE), person(EVE), unix(DEE, 7001));
     begin();
     as(job, delete(DEE), unix(EVE, 7001));

@@ -1,0 +1,11 @@
+# A poll missed the people of a unit that lost its name
+
+**Found by** a model, in black-box testing of real servers.
+
+**How it showed.** Both sides of a cut added `ou=ward` with 1,100 people. After the heal, a poll by `uSNChanged` in the loser's site returned none of those who now had the conflict name above them.
+
+**Cause.** A batch that moves over 1,024 entries dates none of them. `EntryDates` made up for that only below an entry that had been renamed, and the loser of a conflict never was.
+
+**Fix.** An entry that has lost its name counts too. A unit of over 1,024 that gets its name back when the winner goes is still missed, by our reading, since nothing in its record changes.
+
+**Test.** `PolledMovesTest.andThoseBelowAUnitThatHasLostItsName`.
