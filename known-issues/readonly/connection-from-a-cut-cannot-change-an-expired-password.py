@@ -9,10 +9,8 @@ Cause: no full server heard of the sign-in, so ClientRelay.ticketOf has to make 
 """
 
 from kit.base import FAULT, SET, Stop, case, check, person, team, until, user
-from kit.reports import join_read_only
-from kit.signin import Tiny
+from kit.signin import Tiny, join_read_only, set_policy
 from kit.sites import metric
-from kit.specs import set_policy
 
 
 @case

@@ -20,7 +20,7 @@ import os
 import time
 
 from kit.base import DELETE, FAULT, case, check, person, team, until, user
-from kit.reports import join_read_only
+from kit.signin import join_read_only
 from kit.restores import advice
 from kit.reverts import launch, lean_lab
 

@@ -11,8 +11,7 @@ a blank for a usable password.
 """
 
 from kit.base import ADD, FAULT, READ, SET, case, check, person, role, ssha, team, user
-from kit.reports import join_read_only
-from kit.signin import Tiny
+from kit.signin import Tiny, join_read_only
 from ldap.controls.simple import ProxyAuthzControl
 
 

@@ -10,10 +10,8 @@ Cause: a read-only server counts wrong passwords too, and hears of no sign-in el
 """
 
 from kit.base import FAULT, Stop, case, check, person, team, until, user
-from kit.reports import join_read_only
-from kit.signin import Tiny
+from kit.signin import Tiny, join_read_only, set_policy
 from kit.sites import metric
-from kit.specs import set_policy
 
 
 @case

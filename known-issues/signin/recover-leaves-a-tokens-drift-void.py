@@ -13,8 +13,7 @@ import hmac
 import time
 
 from kit.base import FAULT, SET, Lab, Stop, case, check, person, temp, user
-from kit.signin import Tiny
-from kit.specs import set_policy
+from kit.signin import Tiny, set_policy
 
 SECRET = "o" * 20
 DRIFT = 5 if FAULT else 0

@@ -13,8 +13,7 @@ the limit's start, so that it wakes no dormant account.
 import time
 
 from kit.base import ADD, FAULT, SET, Stop, case, check, person, policy, role, user
-from kit.signin import Tiny
-from kit.specs import set_policy
+from kit.signin import Tiny, set_policy
 
 LIMIT = 30
 

@@ -14,7 +14,6 @@ they count towards its 16 MiB (Forgetting, EntrySize).
 import time
 
 from kit.base import FAULT, Lab, MOD, case, check, group
-from kit.heavy import SMALLEST
 
 NETGROUP = group("hosts")
 
@@ -37,7 +36,8 @@ def main():
                 },
             )
         ],
-        **SMALLEST,
+        heap="512m",
+        settings=["cache-size=64M"],
     ) as lab:
         lab.settle()
         lab.kill("s2")

@@ -15,8 +15,7 @@ RelayedUpdate passes it on, as ForwardedUpdate does. Only assertions are transla
 
 import ldap
 from kit.base import FAULT, SET, case, check, person, team, user
-from kit.reports import join_read_only
-from kit.signin import Tiny
+from kit.signin import Tiny, join_read_only
 from ldap.controls.libldap import AssertionControl
 from ldap.controls.readentry import PostReadControl
 

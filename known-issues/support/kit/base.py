@@ -148,18 +148,6 @@ def ratchet(*arguments, heap="1g"):
     return done.returncode, done.stdout
 
 
-def init(*options):
-    """`ratchet init` into a temporary folder."""
-    return ratchet(
-        "init",
-        "--data",
-        temp() / "data",
-        "--credentials",
-        temp() / "credentials",
-        *options,
-    )
-
-
 def user(uid):
     return f"uid={uid},{PEOPLE}"
 

@@ -3,7 +3,7 @@
 import shutil
 import subprocess
 
-from kit.base import ADMIN, READ, Stop, ratchet, temp, until
+from kit.base import ADMIN, Stop, ratchet, temp, until
 from kit.sites import address
 
 
@@ -16,14 +16,6 @@ def names(lab, addresses):
 def advice(lab):
     """The lines below the table of `ratchet status`."""
     return " ".join(lab.command("status")[1].partition("\n\n")[2].split())
-
-
-def has(lab, name, dn):
-    """True, False, or None if the server does not answer."""
-    client = lab.client(name, ADMIN, lab.password, timeout=5)
-    code = client.do(READ(dn, "1.1")).code
-    client.close()
-    return {0: True, 32: False}.get(code)
 
 
 def saves(lab, name, request, seconds=15):
@@ -59,13 +51,6 @@ def restore_whole(lab, name, file):
     empty(lab, name)
     config = lab.dir / name / "ratchet.conf"
     done(ratchet("restore", file, "--whole", "--config", config, heap="256m"))
-
-
-def state(lab, name):
-    return max(
-        (lab.dir / name / "data").glob("state-*"),
-        key=lambda folder: int(folder.name[6:]),
-    )
 
 
 def run(*command):

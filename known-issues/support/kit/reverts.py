@@ -158,16 +158,3 @@ def discard_a_clone(lab, name):
     lab.kill(name)
     if not until(lambda: on(lab, "s0", "remove", name)[0] == 0, 40):
         raise Stop("the clone could not be removed")
-
-
-@contextlib.contextmanager
-def btrfs():
-    """A small btrfs, whose snapshots keep inodes and ctimes as a VM's do. It needs root."""
-    image, folder = temp() / "image", temp()
-    run("truncate", "-s", "1G", image)
-    run("mkfs.btrfs", "-q", image)
-    run("mount", "-o", "loop", image, folder)
-    try:
-        yield folder
-    finally:
-        run("umount", "--lazy", folder)

@@ -1,12 +1,13 @@
 """What the cases on sign-ins, roles and keys share."""
 
 import json
+import re
 import time
 import urllib.error
 import urllib.parse
 import urllib.request
 
-from kit.base import Lab, Stop, temp
+from kit.base import ADD, READ, SET, Lab, Stop, policy, until
 
 
 def Tiny(servers=2, **options):
@@ -60,10 +61,15 @@ class Desk:
         return self.ask(f"/api/desk/history?id={self.key(dn)}")[1]
 
 
-def exported(lab, *options):
-    code, text = lab.command(
-        "export", *options, "--out", file := temp() / "export.ldif"
-    )
-    if code:
-        raise Stop("export: " + text)
-    return file
+def set_policy(admin, **values):
+    """Changes the general policy, or makes it."""
+    if admin.answer(READ(policy()[0], "1.1")).code:
+        admin.must(ADD(policy()))
+    admin.must(SET(policy()[0], **values))
+
+
+def join_read_only(lab, group_name, name="r1"):
+    lab("join", name, "--read-only", "--group", group_name)
+    lab.ports[name] = int(re.search(rf"^{name} ldap://\S+:(\d+)", lab("urls"), re.M)[1])
+    if not until(lambda: lab.serves(name), 120):
+        raise Stop(f"{name} does not serve")

@@ -1,8 +1,7 @@
-"""What the cases about sites share: a small lab, its status, steady clients, a slow disk and a network between the servers."""
+"""What the scripts about sites share: a lab's status, and a network between its servers."""
 
 import asyncio
 import collections
-import concurrent.futures
 import contextlib
 import multiprocessing
 import os
@@ -13,21 +12,7 @@ import struct
 import subprocess
 import time
 
-from kit.base import ADMIN, Lab, SET, SILENT, Stop, later, together, until, user
-
-
-def small_lab(servers, sites=1, entries=(), settings=()):
-    return Lab(
-        servers,
-        sites=sites,
-        entries=entries,
-        heap="512m",
-        settings=("cache-size=128M", *settings),
-    )
-
-
-def site(lab, number, sites):
-    return [name for name in lab.ports if int(name[1:]) % sites == number]
+from kit.base import Stop, together, until
 
 
 def address(lab, name):
@@ -50,72 +35,6 @@ def steady(lab, seconds=60):
         0.3,
     ):
         raise Stop("a site counts as cut off before any fault")
-
-
-class Writes:
-    """with Writes(lab, names) as writes: one client on each server changes its own entry, uid=NAME, every `pause` seconds.
-    `writes.seen` lists (server, sent at, seconds taken, result code, value)."""
-
-    def __init__(self, lab, names, pause=0.05):
-        self.lab, self.names, self.pause, self.seen, self.going = (
-            lab,
-            names,
-            pause,
-            [],
-            True,
-        )
-
-    def write(self, name, client):
-        for n in range(10**9):
-            if not self.going:
-                return
-            began = time.time()
-            code = client.do(SET(user(name), title=f"{began:.3f}")).code
-            self.seen.append((name, began, time.time() - began, code, f"{began:.3f}"))
-            time.sleep(self.pause)
-            if code == SILENT:
-                client = self.lab.client(name, ADMIN, self.lab.password, timeout=10)
-
-    def __enter__(self):
-        self.futures = [
-            later(self.write, name, self.lab.admin(name, timeout=10))
-            for name in self.names
-        ]
-        return self
-
-    def __exit__(self, *_):
-        self.going = False
-        concurrent.futures.wait(self.futures)
-
-    def results(self, since, before=None, names=None):
-        """{result code: count} of the writes sent in that time."""
-        return dict(
-            collections.Counter(
-                code
-                for name, at, _, code, _ in list(self.seen)
-                if since <= at < (before or 1e12) and name in (names or self.names)
-            )
-        )
-
-
-SLOW_SYNC = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <unistd.h>
-static void hold(void) {  /* for as many milliseconds as the file says, or until it is gone */
-  for (long waited = 0, wanted;; waited += 5, usleep(5000)) {
-    FILE *file = fopen(getenv("SLOW_SYNC"), "r");
-    if (!file) return;
-    if (fscanf(file, "%ld", &wanted) != 1) wanted = 0;
-    fclose(file);
-    if (waited >= wanted) return;
-  }
-}
-int fsync(int fd) { hold(); return ((int (*)(int)) dlsym(RTLD_NEXT, "fsync"))(fd); }
-int fdatasync(int fd) { hold(); return ((int (*)(int)) dlsym(RTLD_NEXT, "fdatasync"))(fd); }
-"""
 
 
 class Network:
