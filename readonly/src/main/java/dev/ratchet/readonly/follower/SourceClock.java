@@ -1,5 +1,6 @@
 package dev.ratchet.readonly.follower;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
@@ -31,8 +32,9 @@ final class SourceClock implements InstantSource {
     told = now(wall.millis() + leadMillis);
   }
 
-  void set(long clusterMillis) {
-    told = now(clusterMillis);
+  /** {@code age} is how long that answer is known to have waited, as in a pause. */
+  void set(long clusterMillis, Duration age) {
+    told = now(clusterMillis + age.toMillis());
     heard = true;
   }
 

@@ -23,9 +23,16 @@ final class SourceClockTest {
     long day = Duration.ofDays(1).toMillis();
     AtomicLong wall = new AtomicLong();
     SourceClock clock = new SourceClock(() -> Instant.ofEpochMilli(wall.get()));
-    clock.set(0);
+    clock.set(0, Duration.ZERO);
     wall.set(day);
     assertThat(clock.millis()).isLessThan(day / 2);
     assertThat(clock.latestMillis()).isEqualTo(day);
+  }
+
+  @Test
+  void anAnswerThatHasWaitedDoesNotTurnTheTimeBack() {
+    SourceClock clock = new SourceClock();
+    clock.set(1000, Duration.ofHours(1));
+    assertThat(clock.millis()).isGreaterThanOrEqualTo(1000 + Duration.ofHours(1).toMillis());
   }
 }
