@@ -286,4 +286,5 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What a turn of the core costs, and so a seed](cost-of-a-turn.md)
 - [What the checks excuse](what-the-checks-excuse.md)
 - [The final check of 0.6.0](final-check-of-0.6.0.md)
+- [The final check of 0.7.0](final-check-of-0.7.0.md)
 - [What the fixes of 0.7.0 cost in speed](cost-of-the-fixes-of-0.7.0.md)

@@ -14,4 +14,17 @@
 Every promise held in all six runs, and no sign-in failed. The fixes cost about 2% of processor time. The median time to a saved write is 0.08 s longer, which is less than the runs differ among themselves.
 The lower sign-in times are no gain to claim: the host kept the machine's cores waiting for 57 to 76 s in the old runs, and for 4 to 57 s in the new ones.
 
-The revert at 40M entries has not been timed again.
+## With nearly all fixes
+
+The same command on 0.6.0 and commit `179b397a`, in turn. The host kept the cores waiting for under 5 s in each run.
+
+| | 0.6.0 | With the fixes |
+|---|---|---|
+| From a revert to a saved write, s | 0.99, 1.24, 1.23 | 1.36, 1.26, 1.43 |
+| Sign-in p99, ms | 11, 24, 12 | 20, 26, 24 |
+| Write p99, ms | 28, 21, 24 | 33, 39, 29 |
+| Processor time of a run, s | 749, 739, 756 | 754, 766, 745 |
+
+No sign-in failed, and every saved write was kept. This time each new run was slower than each old one, both to a saved write and in write p99: by 0.14 s and by 8 ms at the median. The median sign-in p99 doubled, within the range of the old runs. We have not traced which fixes cost that.
+
+The revert at 40M entries has not been timed again. Nor have conditional writes, which are now journaled twice.

@@ -1,0 +1,32 @@
+# The final check of 0.7.0
+
+A model that had written none of the code recorded clients on commit `8febefa5` while real servers failed, and held the record against the promises. The product changed once more after that, [for a find of this check](bugs/paused-read-only-server-turns-its-time-back.md).
+No acknowledged write was lost, no ID was repeated, and all servers converged.
+
+| Runs | Successful requests | Faults |
+|---|---|---|
+| Four with registers, sets, counters and pipelines | 87,987 | 74 pauses, 8 kills, 24 power cuts, 28 cuts, 10 reverts, 9 reverts of a site, 3 clones, 4 emptied disks |
+| Three with feeds, polls, codes, lockouts and layers | 32,273 | 21 pauses, 11 kills, 18 cuts, 11 reverts, 3 reverts of a site, a clone, wrong clocks, a full disk |
+| An upgrade from 0.6.0, server by server | 30,811 | 7 stops, 3 kills, 4 reverts |
+
+Each run had a read-only server. The machine was overloaded, so rates were low and no limit on time was judged, except converging. Another 27 checks by hand covered roles, read rules, backups, `undo`, `recover`, repairs and the secret.
+
+## What went wrong
+
+- A paused read-only server turned its time back. That is fixed.
+- [SIGTERM cut off writes at a read-only server](bugs/sigterm-cuts-off-a-write-at-a-read-only-server.md), and [a typo overtook a sign-in](bugs/typo-that-overtakes-a-sign-in-locks-the-account.md). Both are open.
+- Once, a read-only server that had just been reverted took a right password 1.6 s after the guess that should have locked the account. That was probably lag, and 82 more tries were right.
+- Two swaps of one value both succeeded four times in a cut of 20 s, which is a known issue.
+
+## Not checked
+
+Scale, `when-cut-off = refuse`, SASL and TLS, imports, `follow`, client recipes, whole restores, `fork`, `maintain`, the console, memory snapshots, real token sources, and most limits on sizes.
+
+## Fresh seeds
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `0b5b9813` | 45,000 from 70900000 | 4 of a repair's mount, and 5 of a checker that asked too much. Both causes are fixed. 1 of a disk from before a `reopen`, and 1 of an unseen revert in a split site. |
+| `bbdaed22`, with [narrower excuses](what-the-checks-excuse.md) | 60,000 from 71000000 | 3 stuck after a `reopen`: 71010764, 71024468 and 71048865. The first two show a disk from before it. 71031850 is stuck after the image of a removed server, and 71050018 converges late. |
+
+None of the failures that are left has lost a write outside the [known issues](../docs/known-issues.md). The last two are not traced.
