@@ -8,4 +8,4 @@
 
 **Fix.** It adds the wait. The best earlier answer says how far the source's monotonic clock leads its own, which gives a lower bound, so the time is never set ahead. A pause that its own clock misses is not made up for.
 
-**Test.** `SourceClockTest.anAnswerThatHasWaitedDoesNotTurnTheTimeBack`, which covers the clock and not `Puller`. We ran the steps above on real servers too.
+**Test.** `PullerTest` and `SourceClockTest.anAnswerThatHasWaitedDoesNotTurnTheTimeBack`. We ran the steps above on real servers too.

@@ -1,6 +1,5 @@
 package dev.ratchet.readonly.follower;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
@@ -32,9 +31,11 @@ final class SourceClock implements InstantSource {
     told = now(wall.millis() + leadMillis);
   }
 
-  /** {@code age} is how long that answer is known to have waited, as in a pause. */
-  void set(long clusterMillis, Duration age) {
-    told = now(clusterMillis + age.toMillis());
+  /** {@code toldNanos} is the latest moment, by this machine's uptime, at which that was said. */
+  void set(long clusterMillis, long toldNanos) {
+    Told now = now(clusterMillis);
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(now.nanos - toldNanos);
+    told = new Told(clusterMillis + ageMillis, now.wallMillis, now.nanos);
     heard = true;
   }
 

@@ -1,6 +1,6 @@
 package dev.ratchet.readonly.follower;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.ratchet.readonly.follower.BareCopies.values;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Directory;
@@ -8,7 +8,6 @@ import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
-import dev.ratchet.directory.load.Loader;
 import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.disk.ReadOnlyDirectory;
@@ -16,14 +15,11 @@ import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.Position;
-import dev.ratchet.schema.Dn;
-import dev.ratchet.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,15 +28,7 @@ final class CopyLayersTest {
   void oldFoldedLayersAreDropped(@TempDir Path place) throws IOException {
     try (ReadOnlyDirectory data = new ReadOnlyDirectory(place);
         Folder folder = data.stage()) {
-      Schema schema = Schema.standard();
-      try (Loader loader = Loader.create(Copy.entriesOf(folder), Dn.of("o=h"), schema, 1)) {
-        loader.add(
-            Dn.of("o=h"),
-            Map.of(
-                schema.attr("objectClass"), values("organization"), schema.attr("o"), values("h")),
-            1);
-        assertThat(loader.finish(schema).problems()).isEmpty();
-      }
+      BareCopies.load(folder);
       RunId run = new RunId(1, 1);
       StoreSettings settings = StoreSettings.forMemory(0);
       try (Directory seed = Directory.open(Copy.entriesOf(folder), settings)) {
@@ -61,9 +49,5 @@ final class CopyLayersTest {
         assertThat(copy.directory.published().layers().fileBytes()).isZero();
       }
     }
-  }
-
-  private static List<byte[]> values(String text) {
-    return List.of(text.getBytes(UTF_8));
   }
 }

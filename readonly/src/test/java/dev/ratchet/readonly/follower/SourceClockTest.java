@@ -23,7 +23,7 @@ final class SourceClockTest {
     long day = Duration.ofDays(1).toMillis();
     AtomicLong wall = new AtomicLong();
     SourceClock clock = new SourceClock(() -> Instant.ofEpochMilli(wall.get()));
-    clock.set(0, Duration.ZERO);
+    clock.set(0, System.nanoTime());
     wall.set(day);
     assertThat(clock.millis()).isLessThan(day / 2);
     assertThat(clock.latestMillis()).isEqualTo(day);
@@ -32,7 +32,7 @@ final class SourceClockTest {
   @Test
   void anAnswerThatHasWaitedDoesNotTurnTheTimeBack() {
     SourceClock clock = new SourceClock();
-    clock.set(1000, Duration.ofHours(1));
+    clock.set(1000, System.nanoTime() - Duration.ofHours(1).toNanos());
     assertThat(clock.millis()).isGreaterThanOrEqualTo(1000 + Duration.ofHours(1).toMillis());
   }
 }

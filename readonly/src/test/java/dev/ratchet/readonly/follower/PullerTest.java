@@ -1,0 +1,110 @@
+package dev.ratchet.readonly.follower;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.disk.Folder;
+import dev.ratchet.disk.ReadOnlyDirectory;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.Format;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.SessionToken;
+import dev.ratchet.readonly.link.Call;
+import dev.ratchet.readonly.link.Credential;
+import dev.ratchet.readonly.link.Link;
+import dev.ratchet.readonly.link.LinkedEnds;
+import dev.ratchet.readonly.link.Messages;
+import dev.ratchet.replication.record.Position;
+import dev.ratchet.transfer.storage.StagingRoom;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class PullerTest {
+  private static final SessionToken START = new SessionToken(new RunId(1, 1), 0, 0);
+
+  /** How far the source's monotonic clock is ahead of the follower's. */
+  private static final long LEAD_NANOS = Duration.ofDays(1).toNanos();
+
+  private final long beganNanos = System.nanoTime();
+  private final SourceClock clock = new SourceClock();
+  private volatile long delayMillis;
+
+  /** The first poll's round trip bounds the error, however slow the machine is. */
+  @Test
+  void aLateAnswerSetsTheTimeNeitherBackNorAhead(@TempDir Path place) throws Exception {
+    try (ReadOnlyDirectory data = new ReadOnlyDirectory(place);
+        Folder folder = data.stage();
+        Copy copy = emptyCopy(folder);
+        LinkedEnds ends = new LinkedEnds(this::answer)) {
+      Messages.Comparison level = new Messages.Comparison(START, List.of(), 0);
+      Puller.Pull pull =
+          puller(copy, data).new Pull(new Contact(ends.toSource, "", "", Format.NEWEST, level), 0);
+      long asked = clusterMillis();
+      pull.next(PullerTest::poll);
+      long errorMillis = clusterMillis() - asked + 10;
+
+      delayMillis = errorMillis + 200;
+      pull.next(PullerTest::poll);
+
+      long before = clusterMillis();
+      long shown = clock.millis();
+      assertThat(shown).isBetween(before - errorMillis, clusterMillis());
+    }
+  }
+
+  private long clusterMillis() {
+    return NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
+  }
+
+  private byte[] answer(Link link, Call call, ByteReader request) {
+    if (call != Call.POLL) {
+      return new byte[0];
+    }
+    long now = System.nanoTime();
+    long millis = NANOSECONDS.toMillis(now - beganNanos);
+    long nanos = now + LEAD_NANOS;
+    while (clusterMillis() < millis + delayMillis) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(10));
+    }
+    return new Messages.News(START, List.of(), List.of(), List.of(), false, millis, nanos, 0)
+        .encode();
+  }
+
+  private static Messages.Poll poll(long usn) {
+    return new Messages.Poll(usn, "", List.of());
+  }
+
+  private static Copy emptyCopy(Folder folder) throws Exception {
+    BareCopies.load(folder);
+    new Bookmark(new Position(START.run(), 0), List.of()).save(folder);
+    return Copy.open(folder, StoreSettings.forMemory(0));
+  }
+
+  private Puller puller(Copy copy, ReadOnlyDirectory data) throws IOException {
+    OwnPermit permit = new OwnPermit(copy.directory, new Credential.Label("clinic", 1), "", clock);
+    FollowerGate gate =
+        new FollowerGate(
+            copy.folder.path(),
+            "",
+            new byte[1],
+            _ -> true,
+            clock,
+            () -> Duration.ofDays(3),
+            permit::holds);
+    return new Puller(
+        copy,
+        gate,
+        permit,
+        new Vault(data.file("passwords")),
+        new Uplink(),
+        clock,
+        new StagingRoom(() -> Long.MAX_VALUE, 0));
+  }
+}
