@@ -8,4 +8,6 @@
 
 **Fix.** A list that is known is neither matched nor decoded. Its history is read again only when its record has a later USN.
 
-**Test.** No test forces it, since the fault is one of time. We ran the steps above on real servers. Under load on four cores it took over a minute before the fix, and 25 s after.
+A `memberUid` keeps its own rule, by the value's version. By the USN, each write of a busy group would have its whole history read again. And the version of a value in a record is known only by decoding that record.
+
+**Test.** `EntryUsesTest` counts the reads of records and of the history. It does not count how often a record is decoded. We ran the steps above on real servers. Under load on four cores it took over a minute before the fix, and 25 s after.

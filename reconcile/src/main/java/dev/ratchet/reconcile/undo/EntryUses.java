@@ -169,6 +169,7 @@ final class EntryUses {
       return known(named);
     }
 
+    /** For a memberUid. By the USN, any write of a busy group would have it all read again. */
     synchronized @Nullable Event use(Entry holder, Object key, long version) {
       if (version > newestVersion) {
         history.catchUp();
