@@ -1,11 +1,11 @@
-# `recover` leaves a token's drift void
+# `recover` left a token's drift void
 
 **Found by** a model, trying to break other fixes on real servers.
 
-**How it shows.** `recover` puts back a token's secret. Its right codes are then refused, if it had a drift.
+**How it showed.** `recover` put back a token's secret and its drift. Its right codes were then refused.
 
-**Cause.** A drift that is older than the secret does not count. The live drift equals the backup's, so only the secret is written.
+**Cause.** A drift that is older than the secret does not count. The live drift equalled the backup's, so only the secret was written.
 
-**Open.** No fix was tried. `recover` would have to write the drift along with the secret.
+**Fix.** A drift that the command is to put back is written if the entry's would not count afterwards, though the two are equal. It writes no attribute that was not asked for, so `--attribute oathSecret` alone leaves the drift to a second run.
 
-**Test.** `known-issues/signin/recover-leaves-a-tokens-drift-void.py`, expected to fail.
+**Test.** `TokenDriftTest`.

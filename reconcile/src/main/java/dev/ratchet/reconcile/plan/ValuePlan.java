@@ -20,6 +20,7 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.signin.ImpliedByVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +84,7 @@ public final class ValuePlan {
       remarks.addAll(policy.withheld(copy, held));
       remarks.add(policy.wholeEntries() ? FittedClasses.fit(copy, held, schema, written) : "");
       differences =
-          copy.differences(
+          differencesIn(
               held, written.and(attr -> !goesInSteps(attr) && !settled.contains(attr.name())));
     }
     members = new MemberChanges(safe.copy(), held, directory, written);
@@ -93,6 +94,18 @@ public final class ValuePlan {
     }
     remarks.addAll(safe.leftOut());
     remarks.removeIf(String::isEmpty);
+  }
+
+  /** A value that counts in the copy is written again if the entry's equal one would not. */
+  private List<Mod> differencesIn(Entry entry, Predicate<Attr> wanted) {
+    List<Mod> mods = new ArrayList<>(copy.differences(entry, wanted));
+    List<Attr> differing = mods.stream().map(Mod::attr).toList();
+    for (Attr attr : copy.attributeNames()) {
+      if (ImpliedByVersions.isVoidAfter(entry, attr, differing) && wanted.test(attr)) {
+        mods.add(new Mod(Mod.Kind.REPLACE, attr, copy.values(attr)));
+      }
+    }
+    return mods;
   }
 
   private static boolean goesInSteps(Attr attr) {

@@ -16,7 +16,14 @@ public final class ImpliedByVersions {
 
   /** Whether a copy must leave the attribute out. */
   public static boolean isVoid(Entry entry, Attr attr) {
-    return attr.name().equalsIgnoreCase(Token.DRIFT) && Token.hasVoidDrift(entry);
+    return isVoidAfter(entry, attr, List.of());
+  }
+
+  /** Whether the attribute will not count once one modify has written those. */
+  public static boolean isVoidAfter(Entry entry, Attr attr, List<Attr> written) {
+    return attr.name().equalsIgnoreCase(Token.DRIFT)
+        && !written.contains(attr)
+        && (Token.hasVoidDrift(entry) || written.contains(entry.schema().attr("oathSecret")));
   }
 
   /** A userPassword that keeps the old directory from being asked for one that was deleted. */
