@@ -6,6 +6,6 @@
 
 **Cause.** The check found no obstacle if no keeper stayed, or if one gave an error.
 
-**Fix.** A keeper is safe only if another serves and says that it lacks nothing. No wave of `maintain` takes them all. While one of two keepers is down, the other cannot be maintained.
+**Fix.** A keeper is safe only if another serves and says that it lacks nothing. No wave of `maintain` takes them all. With only two keepers that [refused too much](drain-of-two-fails-if-both-keep-the-history.md).
 
 **Test.** `HistoryKeepersTest`, `MaintainTest`, `WavesTest.aWaveLeavesAKeeperOfTheHistoryAndTheLastOneComesLast`.

@@ -82,11 +82,7 @@ class FullDiskCopyTest {
 
   @Test
   void theHistoryGivesWayOnASmallDisk() throws Exception {
-    // The two oldest servers keep the history. Of three that start together, s0 may be the
-    // youngest.
-    cluster = Cluster.up("--servers", 2, "--set", "journal-retention=2s");
-    cluster.lab("join", "s2").ok();
-    cluster.awaitServing("s2");
+    cluster = Cluster.up("--set", "journal-retention=2s");
     cluster.ratchet("status", "--check", "--wait", 90).ok();
     giveOwnDisk("s0", "160m", "64M");
     cluster.ratchet("status", "--check", "--wait", 90).ok();

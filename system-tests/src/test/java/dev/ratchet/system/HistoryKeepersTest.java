@@ -37,9 +37,8 @@ class HistoryKeepersTest {
       }
     }
 
-    List<String> keepers = keepers(cluster);
     cluster
-        .ratchet("status", "--safe-to-revert", keepers.getFirst(), keepers.getLast(), "--wait", 0)
+        .ratchet("status", "--safe-to-revert", "s0", "s1", "s2", "--wait", 0)
         .failsWith("no other server that keeps the history");
     for (String server : new String[] {"s0", "s1", "s2"}) {
       cluster.ratchet("status", "--safe-to-revert", server, "--wait", 60).ok();
@@ -58,6 +57,17 @@ class HistoryKeepersTest {
       assertThat(history.lines().filter(line -> line.contains(UNIT)).count()).isEqualTo(CHANGES);
       assertThat(history.lines().toList().getLast()).endsWith("\"gaps\": []}");
     });
+  }
+
+  @Test
+  void anyTwoServersOfAClustersOnlySiteMayGoTogether() throws Exception {
+    cluster = Cluster.up("--servers", 4);
+    cluster.ratchet("status", "--check", "--wait", 90).ok();
+    List<String> keepers = keepers(cluster);
+
+    cluster
+        .ratchet("status", "--safe-to-revert", keepers.get(0), keepers.get(1), "--wait", 90)
+        .ok();
   }
 
   static List<String> keepers(Cluster cluster) throws IOException {

@@ -13,7 +13,6 @@ import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.server.setup.Credentials;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -96,9 +95,7 @@ final class MaintainTest {
   void aLiveRunIsNotResumedAndADeadServerCanBeLeftOut() throws Exception {
     try (Cluster cluster = Cluster.up("--servers", 4)) {
       cluster.ratchet("status", "--check", "--wait", 90).ok();
-      List<String> others = new ArrayList<>(List.of("s0", "s1", "s2", "s3"));
       List<String> keepers = HistoryKeepersTest.keepers(cluster);
-      others.removeAll(keepers);
       String dead = keepers.getLast();
       cluster.lab("kill", dead).ok();
       cluster.awaitStatus("Does not reach " + dead);
@@ -106,7 +103,7 @@ final class MaintainTest {
       Path ran = scratch.resolve("ran");
       String command =
           "echo $RATCHET_SERVER >>%s; while test -e %s; do sleep 1; done".formatted(ran, hold);
-      Object[] options = {others.getFirst(), "--without", dead, "--notice", 0};
+      Object[] options = {keepers.getFirst(), "--without", dead, "--notice", 0};
       FutureTask<Outcome> first = new FutureTask<>(() -> maintain(cluster, command, options));
       new Thread(first).start();
       try {
@@ -122,10 +119,10 @@ final class MaintainTest {
         Files.delete(hold);
       }
       first.get().ok();
-      assertThat(ran).hasContent(others.getFirst());
+      assertThat(ran).hasContent(keepers.getFirst());
 
       cluster
-          .ratchet("status", "--safe-to-revert", keepers.getFirst(), "--wait", 0)
+          .ratchet("status", "--safe-to-revert", keepers.get(0), keepers.get(1), "--wait", 0)
           .failsWith("no other server that keeps the history");
     }
   }
