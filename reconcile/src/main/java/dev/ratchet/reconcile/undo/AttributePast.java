@@ -139,7 +139,27 @@ final class AttributePast {
         rest.apply(change.after()));
   }
 
+  /**
+   * Whether it undoes an earlier run, which had put values back and left one of the author's, as
+   * when it deleted the entry that this names. If that counted, neither would stay. Members merge
+   * one by one, so their events have no such order.
+   */
+  private boolean restoresAuthorsState(ValueChange change, Event event) {
+    return UndoSpan.of(event.author().command()) instanceof UndoSpan span
+        && !meanings.areMembers()
+        && authorsLast != null
+        && span.takesBack(authorsLast)
+        && change.after().isEmpty()
+        && !change.before().isEmpty()
+        && putBack.containsAll(keys(change.before()))
+        && !toMake(false).isEmpty();
+  }
+
   void byOther(ValueChange change, Event event) {
+    if (restoresAuthorsState(change, event)) {
+      byAuthor(change, event);
+      return;
+    }
     boolean overrules;
     othersLast = event;
     Set<ByteBuffer> written = new LinkedHashSet<>();

@@ -420,7 +420,7 @@ public final class AuthorUndo {
     if (!plan.description().isEmpty()) {
       lines.add(line(Undoing.Kind.UNDONE, id, plan.description()));
     }
-    if (past.wouldBeDeleted() && past.usedBy() instanceof Event later) {
+    if (past.keptFor() instanceof Event later) {
       plan.left.addFirst(
           "kept the entry, for the change " + ValueUndo.byWhom(later, new EventText(directory)));
     }

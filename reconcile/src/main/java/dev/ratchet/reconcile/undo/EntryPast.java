@@ -30,6 +30,12 @@ final class EntryPast {
   /** The author's first add, delete or undelete since anyone else's. */
   private Event.@Nullable Kind firstOfLife;
 
+  /** It holds whoever has deleted or undeleted the entry since. */
+  private boolean addedByAuthor;
+
+  /** Anyone else's last add, delete or undelete. */
+  private @Nullable Event othersLastOfLife;
+
   /** Those for whom the author has acted as a proxy. */
   private final Set<Long> accounts = new HashSet<>();
 
@@ -127,6 +133,7 @@ final class EntryPast {
       accounts.add(event.author().account());
     }
     authorsLastVersion = Math.max(authorsLastVersion, event.stamp().version());
+    addedByAuthor |= event.kind() == Event.Kind.ADD;
     switch (event.kind()) {
       case ADD, DELETE, UNDELETE -> firstOfLife = firstOfLife == null ? event.kind() : firstOfLife;
       case RENAME -> {
@@ -139,7 +146,11 @@ final class EntryPast {
 
   private void byOther(Event event) {
     switch (event.kind()) {
-      case ADD, DELETE, UNDELETE -> firstOfLife = null;
+      case ADD, DELETE, UNDELETE -> {
+        firstOfLife = null;
+        othersLastOfLife = event;
+        addedByAuthor &= event.kind() != Event.Kind.ADD;
+      }
       case RENAME -> {
         if (renamed && name instanceof Name former && deletesOldName(event)) {
           attributes.values().forEach(past -> past.giveUp(former));
@@ -186,11 +197,11 @@ final class EntryPast {
   }
 
   boolean wasAddedByAuthor() {
-    return firstOfLife == Event.Kind.ADD;
+    return addedByAuthor;
   }
 
   boolean wouldBeDeleted() {
-    return wasAddedByAuthor() || firstOfLife == Event.Kind.UNDELETE;
+    return firstOfLife == Event.Kind.ADD || firstOfLife == Event.Kind.UNDELETE;
   }
 
   boolean wouldBeLive() {
@@ -200,6 +211,14 @@ final class EntryPast {
   /** The last change by someone else since the author added or undeleted it. */
   @Nullable Event usedBy() {
     return usedBy;
+  }
+
+  /** The change by someone else for which an entry stays that the author has added or undeleted. */
+  @Nullable Event keptFor() {
+    if (wouldBeDeleted()) {
+      return usedBy;
+    }
+    return addedByAuthor ? othersLastOfLife : null;
   }
 
   /** Null unless the author has renamed it, and nobody since. */

@@ -20,9 +20,11 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,18 @@ final class EntryUses {
 
   private static boolean canName(AttributeType type) {
     return type.equals(Types.MEMBER_UID) || Catalog.followsNames(type);
+  }
+
+  /** A memberUid that a write has only kept may be older than the account that has it now. */
+  private static Set<Object> namedBy(ValueChange change, AttributeType type, EventText text) {
+    Set<Object> keys = new HashSet<>();
+    if (type.equals(Types.MEMBER_UID)) {
+      change.after().forEach(value -> keys.add(ValueList.normal(MEMBER_UID, value)));
+      change.before().forEach(value -> keys.remove(ValueList.normal(MEMBER_UID, value)));
+    } else {
+      change.after().forEach(value -> keys.add(text.entryIn(type, value)));
+    }
+    return keys;
   }
 
   /** The events that the entry's own history would have for a {@code member} value. */
@@ -136,13 +150,15 @@ final class EntryUses {
   }
 
   private void forEach(Filter filter, Consumer<Entry> visitor) {
-    Entry base = Objects.requireNonNull(directory.get(EntryId.BASE));
     // A list's history says who has named what. To match it again would resolve all its names.
     Access access = (holder, _) -> lists.containsKey(holder.id()) || filter.matches(holder);
-    Cursor listing = directory.search(base, Scope.SUBTREE, filter, access);
-    while (!listing.done()) {
-      if (listing.next() instanceof Entry holder) {
-        visitor.accept(holder);
+    for (long top : List.of(EntryId.BASE, EntryId.CONFIG)) {
+      Entry base = Objects.requireNonNull(directory.get(top));
+      Cursor listing = directory.search(base, Scope.SUBTREE, filter, access);
+      while (!listing.done()) {
+        if (listing.next() instanceof Entry holder) {
+          visitor.accept(holder);
+        }
       }
     }
   }
@@ -201,13 +217,9 @@ final class EntryUses {
       for (ValueChange change : event.values()) {
         AttributeType type = typeOf(change);
         if (canName(type)) {
-          for (byte[] value : change.after()) {
+          for (Object key : namedBy(change, type, text)) {
             byOthers.merge(
-                type.equals(Types.MEMBER_UID)
-                    ? ValueList.normal(MEMBER_UID, value)
-                    : text.entryIn(type, value),
-                event,
-                (one, other) -> one.stamp().beats(other.stamp()) ? one : other);
+                key, event, (one, other) -> one.stamp().beats(other.stamp()) ? one : other);
           }
         }
       }

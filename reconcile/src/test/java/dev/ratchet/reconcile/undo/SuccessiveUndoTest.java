@@ -6,6 +6,7 @@ import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
 import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.Filter;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Undos that follow the undo of a conditional write, whose edits have low versions. */
 class SuccessiveUndoTest extends UndoFixture {
@@ -96,5 +98,42 @@ class SuccessiveUndoTest extends UndoFixture {
     undone = ADMIN;
     undo();
     assertThat(signsIn(BOB, "pw")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aValueThatGaveWayToAnAddedEntryReturnsAfterAnUndoneUndo(boolean replaces) {
+    String eve = "uid=eve,o=h";
+    dn = ANN;
+    attribute = "manager";
+    as(admin, edit("replace", BOB));
+    begin();
+    as(job, person(eve), edit(replaces ? "replace" : "add", eve));
+    if (!replaces) {
+      as(job, edit("delete", BOB));
+    }
+    undo();
+    undone = OPERATOR;
+    undo();
+    assertThat(east.values(dn, attribute)).containsExactly(eve);
+    undone = JOB;
+    assertThat(undo()).noneMatch(line -> line.startsWith("PROBLEM"));
+    assertThat(east.values(dn, attribute)).containsExactly(BOB);
+    assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
+    assertThat(east.values(dn, attribute)).containsExactly(BOB);
+  }
+
+  @Test
+  void aRemovalByHandAfterAnUndoStillCounts() {
+    String eve = "uid=eve,o=h";
+    dn = ANN;
+    attribute = "manager";
+    as(admin, edit("replace", BOB));
+    begin();
+    as(job, person(eve), edit("replace", eve));
+    undo();
+    as(admin, edit("delete", BOB));
+    undo();
+    assertThat(east.values(dn, attribute)).isEmpty();
   }
 }
