@@ -1,11 +1,13 @@
-# A waiting end undoes a newer removal of the end
+# A waiting end undid a newer removal of the end
 
 **Found by** a model, testing real servers with no fault.
 
-**How it shows.** A new end of a membership waits in a pipeline. Another client meanwhile deletes that member's end. The older write is made, so the membership will end.
+**How it showed.** A new end of a membership waited in a pipeline. Another client meanwhile deleted that member's end. The older write was made, so the membership would end.
 
-**Cause.** The [check of dates](../one-date-for-a-write.md) compares an edit with changes of the same value, and two ends of one member are different values.
+**Cause.** The [check of dates](../one-date-for-a-write.md) compared an edit with changes of the same value, and two ends of one member are different values.
 
-**Open.** No fix was tried. It would have to compare ends by their member.
+**Fix.** For that check, all ends of one member are one value. A replace or a delete of the whole attribute counts against every end, as it does for members.
 
-**Test.** The script of this name in `known-issues/writes/`.
+**Left.** Once an entry has 4 kB of removed values, its next write condenses them into hashes, which do not say whose end each was. The removal of a single end is then missed. Counting every condensed removal would refuse a pipeline that adds a shift's members while the last shift's ends come, since the server's notices of those are removals too.
+
+**Test.** `OvertakenWritesTest.aNewerRemovalOfItsMembersEndOvertakesAnEnd`, and the two tests after it.

@@ -34,6 +34,11 @@ public record ShownEnds(EntryFinder lookup) {
     return GroupEnds.of(group.row(), this::imported);
   }
 
+  /** See {@link StoredEnd#memberOf}. */
+  public @Nullable UUID whose(byte[] stored) {
+    return StoredEnd.memberOf(stored, this::imported);
+  }
+
   public boolean canRead(byte[] imported) {
     return MemberEnd.parse(imported, this::imported) != null;
   }

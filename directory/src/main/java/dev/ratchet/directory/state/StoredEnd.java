@@ -51,13 +51,11 @@ public record StoredEnd(byte[] value, MemberEnd end, long memberId, long basis, 
   static @Nullable StoredEnd parse(
       byte[] value, Stamp stamp, Function<Dn, Optional<UUID>> entries) {
     Matcher form = FORM.matcher(new String(value, UTF_8));
-    boolean plain = !form.matches() || form.group(3) == null;
-    if (!(MemberEnd.parse(plain ? value : form.group(1).getBytes(UTF_8), entries)
-        instanceof MemberEnd end)) {
+    if (!(endIn(value, form, entries) instanceof MemberEnd end)) {
       return null;
     }
     // An import and format 4 stamp the member together with its end.
-    return plain
+    return isPlain(form)
         ? new StoredEnd(value, end, EntryId.NONE, stamp.version(), stamp)
         : new StoredEnd(
             value,
@@ -65,6 +63,21 @@ public record StoredEnd(byte[] value, MemberEnd end, long memberId, long basis, 
             Long.parseUnsignedLong(form.group(2)),
             Long.parseLong(form.group(3)),
             stamp);
+  }
+
+  /** Whose end a value of a group's record is. Null for a receipt or a notice. */
+  public static @Nullable UUID memberOf(byte[] value, Function<Dn, Optional<UUID>> entries) {
+    MemberEnd end = endIn(value, FORM.matcher(new String(value, UTF_8)), entries);
+    return end == null ? null : end.member();
+  }
+
+  private static @Nullable MemberEnd endIn(
+      byte[] value, Matcher form, Function<Dn, Optional<UUID>> entries) {
+    return MemberEnd.parse(isPlain(form) ? value : form.group(1).getBytes(UTF_8), entries);
+  }
+
+  private static boolean isPlain(Matcher form) {
+    return !form.matches() || form.group(3) == null;
   }
 
   /** A stored value or a notice without what the server has added. */

@@ -12,6 +12,8 @@ import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.change.Provenance;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.entry.ShownEnds;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.Requester;
@@ -354,7 +356,8 @@ final class Attempt implements Write {
     if (draft.timeMillis() - arrived < Pauses.GIVING_UP_MILLIS) {
       return swaps ? arrived - 1 : draft.timeMillis();
     }
-    WriteDates.Newer newer = writer.dates().newerThan(arrived, draft.timeMillis());
+    ShownEnds ends = new ShownEnds(new EntryFinder(writer.directory().published()));
+    WriteDates.Newer newer = writer.dates().newerThan(arrived, draft.timeMillis(), ends);
     Set<AttributeType> judged = job.judgedByCondition();
     Schema schema = writer.directory().schema();
     if (newer.anyUnder(checked, judged, schema)

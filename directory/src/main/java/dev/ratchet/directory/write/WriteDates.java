@@ -1,10 +1,13 @@
 package dev.ratchet.directory.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.change.PlainOp;
 import dev.ratchet.directory.change.Provenance;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.ShownEnds;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.model.Change;
@@ -12,6 +15,7 @@ import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -91,19 +96,23 @@ final class WriteDates {
   }
 
   /** The changes that a client could have made after giving up a write of that date. */
-  Newer newerThan(long arrivedMillis, long nowMillis) {
+  Newer newerThan(long arrivedMillis, long nowMillis, ShownEnds ends) {
     return new Newer(
-        arrivedMillis + Pauses.GIVING_UP_MILLIS, nowMillis + Attempt.OTHER_CLOCKS_LEAD_MILLIS);
+        arrivedMillis + Pauses.GIVING_UP_MILLIS,
+        nowMillis + Attempt.OTHER_CLOCKS_LEAD_MILLIS,
+        ends);
   }
 
   /** The changes of a span of dates. What lies beyond comes from a wrong clock or from a lock. */
   final class Newer {
     private final long afterMillis;
     private final long untilMillis;
+    private final ShownEnds ends;
 
-    private Newer(long afterMillis, long untilMillis) {
+    private Newer(long afterMillis, long untilMillis, ShownEnds ends) {
       this.afterMillis = afterMillis;
       this.untilMillis = untilMillis;
+      this.ends = ends;
     }
 
     /** Whether the plan overwrites one, in any attribute but those that a condition has judged. */
@@ -163,15 +172,23 @@ final class WriteDates {
       Set<ByteBuffer> values = new HashSet<>();
       for (Edit edit : edits) {
         if (edit instanceof Edit.Value it) {
-          values.add(ByteBuffer.wrap(type.prepare(it.value())));
+          values.add(subject(it.value(), type));
           condensed |= set.condensed().covers(set.hash(it.value()), afterMillis + 1);
         }
       }
       return (condensed && has(set.condensed().highestVersion(), _ -> true))
           || set.elements().stream()
               .filter(each -> spans(each.stamp().timeMillis()))
-              .filter(each -> all || values.contains(ByteBuffer.wrap(type.prepare(each.value()))))
+              .filter(each -> all || values.contains(subject(each.value(), type)))
               .anyMatch(each -> has(each.stamp()));
+    }
+
+    /** What an edit of the value is about. All ends of one member are about the same. */
+    private ByteBuffer subject(byte[] value, AttributeType type) {
+      return ByteBuffer.wrap(
+          type.equals(Types.MEMBER_END) && ends.whose(value) instanceof UUID member
+              ? member.toString().getBytes(UTF_8)
+              : type.prepare(value));
     }
 
     /** An edit may keep an older version, so only the rest of its stamp names its change. */

@@ -17,6 +17,7 @@ import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Types;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -150,7 +151,7 @@ final class WriteJob {
       boolean replaces = mod.kind() == Mod.Kind.REPLACE || mod.values().isEmpty();
       if (!sets.contains(name)
           && (replaces
-              ? members || Edit.perValue(name)
+              ? members || Edit.perValue(name) || mod.attr().type().equals(Types.MEMBER_END)
               : members
                   && assertion != null
                   && DependentEdits.readBy(this).test(mod.attr().type()))) {

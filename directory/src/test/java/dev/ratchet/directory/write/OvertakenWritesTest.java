@@ -15,6 +15,8 @@ import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.model.Format;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write that has waited with no stall is dated by its arrival, and undoes no newer one. */
 class OvertakenWritesTest extends StallingServer {
@@ -84,6 +86,53 @@ class OvertakenWritesTest extends StallingServer {
     for (String edit : List.of("delete: description|description: NEWER", "delete: description")) {
       assertThat(afterWaiting(1000, modify(ANN, edit))).isEqualTo(ResultCode.UNAVAILABLE);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewerRemovalOfItsMembersEndOvertakesAnEnd(boolean ofAll) {
+    here.save(modify(NURSES, endOf(ANN, "add", 2090)));
+    here.core.pass(500);
+    here.save(modify(NURSES, ofAll ? "delete: ratchetMemberEnd" : endOf(ANN, "delete", 2090)));
+    here.core.pass(500);
+
+    assertThat(afterWaiting(1000, modify(NURSES, endOf(ANN, "add", 2091))))
+        .isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(afterWaiting(400, modify(NURSES, endOf(ANN, "add", 2091))))
+        .isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void aNewerRemovalOfAllEndsAlsoOvertakesTheFirstEndOfAnotherMember() {
+    here.save(modify(NURSES, "add: member|member: " + CAT + "|-|" + endOf(CAT, "add", 2090)));
+    here.core.pass(500);
+    here.save(modify(NURSES, "delete: ratchetMemberEnd"));
+    here.core.pass(500);
+
+    assertThat(afterWaiting(1000, modify(NURSES, endOf(ANN, "add", 2091))))
+        .isEqualTo(ResultCode.UNAVAILABLE);
+  }
+
+  @Test
+  void neitherAnotherMembersEndNorOneThatWasAheadOvertakesAnEnd() {
+    here.save(modify(NURSES, "add: member|member: " + CAT + "|-|" + endOf(CAT, "add", 2090)));
+    here.core.pass(500);
+    here.save(modify(NURSES, endOf(CAT, "delete", 2090)));
+    here.core.pass(500);
+
+    assertThat(
+            List.of(
+                endOf(ANN, "add", 2091),
+                endOf(ANN, "delete", 2091),
+                endOf(ANN, "add", 2092),
+                "delete: ratchetMemberEnd",
+                endOf(ANN, "add", 2093)))
+        .map(edit -> afterWaiting(1000, modify(NURSES, edit)))
+        .containsOnly(ResultCode.SUCCESS);
+  }
+
+  private static String endOf(String member, String edit, int year) {
+    return "%s: ratchetMemberEnd|ratchetMemberEnd: %d0101000000Z %s".formatted(edit, year, member);
   }
 
   @Test
