@@ -73,7 +73,8 @@ def _under_load(options: Namespace, host: Host) -> None:
             _strike(chaos, name, faults.ALL[name])
         last = chaos.pick()
         snapshot = chaos.snapshot(last)
-        for how in () if options.short else ("export", "backup"):
+        # Each of the copier's own turns may have fallen into a fault.
+        for how in "export", "backup":
             chaos.copy(chaos.pick(), how)
     print(f"{recorder.now():6.1f} s  quiet-revert", file=sys.stderr)
     with host.event("fault", detail="quiet-revert"):
