@@ -64,7 +64,9 @@ class StartUpCacheTest {
           .containsPattern("AOTCache=\\S+/cache/ratchet/\\S+/serve.aot");
     } finally {
       shell("touch go");
-      Lab.open(home.resolve("lab")).destroy();
+      if (Lab.exists(home.resolve("lab"))) {
+        Lab.open(home.resolve("lab")).destroy();
+      }
     }
   }
 
