@@ -222,6 +222,12 @@ public final class LdapServer implements AutoCloseable {
     }
   }
 
+  /** Whether an update of some client has yet to be answered. It waits for the network threads. */
+  public boolean mayBeWriting() {
+    return loops.stream()
+        .anyMatch(loop -> loop.submit(loop::mayBeWriting).syncUninterruptibly().getNow());
+  }
+
   /** Makes a write that a read-only server has passed on. */
   public CompletableFuture<LdapReply> carryOut(
       Caller caller, byte[] message, byte @Nullable [] judged, Requester requester) {

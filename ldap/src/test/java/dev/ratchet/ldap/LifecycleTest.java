@@ -108,6 +108,23 @@ class LifecycleTest {
   }
 
   @Test
+  void aWriteIsUnderWayUntilItIsAnswered() throws Exception {
+    try (Clinic clinic = new Clinic(home);
+        RawClient client = clinic.rawAdmin()) {
+      clinic.replica.writeGate.acquire();
+      try {
+        client.send(new LDAPMessage(2, new DeleteRequestProtocolOp(user(1))));
+        eventually(clinic.replica.writeGate::hasQueuedThreads);
+        assertThat(clinic.server.mayBeWriting()).isTrue();
+      } finally {
+        clinic.replica.writeGate.release();
+      }
+      assertThat(client.resultCodes(1)).hasSize(1);
+      assertThat(clinic.server.mayBeWriting()).isFalse();
+    }
+  }
+
+  @Test
   void aPortInUseIsNamed() throws Exception {
     try (Clinic clinic = new Clinic(home);
         LdapServer second =

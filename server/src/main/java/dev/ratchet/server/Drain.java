@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Drain {
   private static final System.Logger LOG = System.getLogger(ServerLog.EVENTS);
-
-  /** Time for a busy writer to be refused once: a write that meets a closed socket is in doubt. */
-  private static final long SHORTEST_MILLIS = 250;
-
-  private static final long LONGEST_MILLIS = 2_000;
-  private static final long POLL_NANOS = 5_000_000;
 
   public enum Stage {
     NONE,
@@ -124,13 +117,10 @@ public final class Drain {
     Optional<OwnerEvents> owner = run.handle().map(Handle::owner);
     owner.ifPresent(OwnerEvents::retire);
     run.writer().ifPresent(Writer::refuseWrites);
-    long began = server.uptimeMillis();
-    while (!run.isEnding()
-        && server.uptimeMillis() < began + LONGEST_MILLIS
-        && (run.writer().filter(Writer::hasUnfinishedWrites).isPresent()
-            || !owner.map(OwnerEvents::hasRetired).orElse(true)
-            || server.uptimeMillis() < began + SHORTEST_MILLIS)) {
-      LockSupport.parkNanos(POLL_NANOS);
-    }
+    WriteGrace.await(
+        run::isEnding,
+        () ->
+            run.writer().filter(Writer::hasUnfinishedWrites).isPresent()
+                || !owner.map(OwnerEvents::hasRetired).orElse(true));
   }
 }

@@ -435,6 +435,10 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     account();
   }
 
+  boolean mayBeWriting() {
+    return state == State.OPEN && session.mayBeWriting();
+  }
+
   void wake() {
     if (!enqueued && state == State.OPEN) {
       enqueued = true;

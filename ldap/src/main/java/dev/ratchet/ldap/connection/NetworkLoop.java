@@ -89,6 +89,10 @@ public final class NetworkLoop extends LoopWithRelief {
     connections.forEach(ClientConnection::wake);
   }
 
+  public boolean mayBeWriting() {
+    return connections.stream().anyMatch(ClientConnection::mayBeWriting);
+  }
+
   public void closeConnections() {
     for (ClientConnection connection : List.copyOf(connections)) {
       connection.abort();

@@ -27,6 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes each write on with its client's own proof, and answers once the copy shows it. */
@@ -48,8 +49,15 @@ final class ClientRelay implements Relay {
   private final SignIns signIns;
   private final Uplink uplink;
   private final SessionPoints points;
+  private final BooleanSupplier refusing;
 
-  ClientRelay(Directory directory, SignIns signIns, Uplink uplink, SessionPoints points) {
+  ClientRelay(
+      Directory directory,
+      SignIns signIns,
+      Uplink uplink,
+      SessionPoints points,
+      BooleanSupplier refusing) {
+    this.refusing = refusing;
     this.directory = directory;
     this.signIns = signIns;
     this.uplink = uplink;
@@ -69,6 +77,10 @@ final class ClientRelay implements Relay {
   @Override
   public CompletableFuture<LdapReply> update(
       Caller caller, byte[] message, byte @Nullable [] judged, Requester requester) {
+    if (refusing.getAsBoolean()) {
+      return CompletableFuture.completedFuture(
+          new LdapReply(ResultCode.UNAVAILABLE, "the server is stopping; nothing was written"));
+    }
     long waitedMillis = requester.waitedMillis();
     long begunNanos = System.nanoTime();
     return uplink

@@ -18,6 +18,7 @@ import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.hashing.Entropy;
 import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.server.Drain;
+import dev.ratchet.server.WriteGrace;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
@@ -62,7 +63,7 @@ final class FollowerRun implements Following.Host {
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile @Nullable Following following;
   private volatile @Nullable Served served;
-  private boolean portsOpen;
+  private volatile boolean portsOpen;
 
   /** A copy, and all that the front end needs for it. */
   record Served(Puller puller, FollowerHandle handle, Security security, Relay relay) {
@@ -123,9 +124,9 @@ final class FollowerRun implements Following.Host {
       security.readOnlyAccounts().takePasswordsFrom(vault::lendTo);
       security.readOnlyAccounts().leaveLockoutsToSourceWhile(() -> uplink.address().isPresent());
       SignIns signIns = new SignIns(directory, security, vault, uplink, puller.points);
-      served =
-          new Served(
-              puller, handle, security, new ClientRelay(directory, signIns, uplink, puller.points));
+      Relay relay =
+          new ClientRelay(directory, signIns, uplink, puller.points, server::refusesWrites);
+      served = new Served(puller, handle, security, relay);
       return follow(puller);
     }
   }
@@ -200,7 +201,9 @@ final class FollowerRun implements Following.Host {
     boolean wanted =
         switch (followerState()) {
           case SERVING, CUT_OFF -> true;
-          case DRAINED -> server.drainStage() == Drain.Stage.ANNOUNCED;
+          case DRAINED ->
+              server.drainStage() == Drain.Stage.ANNOUNCED
+                  || (portsOpen && server.isAdvancingDrain());
           case SEEDING, AT_GATE, EXPIRED, RESTARTING -> false;
         };
     if (wanted && served instanceof Served open) {
@@ -219,6 +222,13 @@ final class FollowerRun implements Following.Host {
       LOG.log(Level.INFO, "closed the LDAP port: the server is " + followerState());
     }
     portsOpen = wanted;
+  }
+
+  /** Once the server refuses new writes, lets those under way get their answers. Any thread. */
+  void finishWrites() {
+    if (portsOpen) {
+      WriteGrace.await(this::isEnding, server.ldap()::mayBeWriting);
+    }
   }
 
   FollowerState followerState() {

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A read-only server's process, which is one run after another. Any thread. */
@@ -61,6 +62,7 @@ public final class ReadOnlyServer implements ServerProcess {
   private final GenerationToken token;
   private final LdapServer ldap;
   private final CountDownLatch stopping = new CountDownLatch(1);
+  private final AtomicInteger drainSteps = new AtomicInteger();
   private final StartStep<Boolean> thread;
   private volatile @Nullable FollowerRun run;
   private volatile @Nullable Orders orders;
@@ -180,10 +182,29 @@ public final class ReadOnlyServer implements ServerProcess {
     throw Refused.notNow("it takes no such request now");
   }
 
-  /** A drain lasts until it is ended, or the next start or revert. */
+  /**
+   * A drain lasts until it is ended, or the next start or revert. The writes under way get their
+   * answers before it closes the ports.
+   */
   public void drain(Drain.Stage stage) {
-    drainStage = stage;
+    drainSteps.incrementAndGet();
+    try {
+      drainStage = stage;
+      if (stage == Drain.Stage.CLOSED) {
+        Optional.ofNullable(run).ifPresent(FollowerRun::finishWrites);
+      }
+    } finally {
+      drainSteps.decrementAndGet();
+    }
     Optional.ofNullable(run).ifPresent(FollowerRun::setPorts);
+  }
+
+  boolean isAdvancingDrain() {
+    return drainSteps.get() > 0;
+  }
+
+  boolean refusesWrites() {
+    return stopping.getCount() == 0 || drainStage == Drain.Stage.CLOSED;
   }
 
   public Drain.Stage drainStage() {
@@ -219,7 +240,10 @@ public final class ReadOnlyServer implements ServerProcess {
   @Override
   public void close() {
     stopping.countDown();
-    Optional.ofNullable(run).ifPresent(current -> current.end("stopped"));
+    if (run instanceof FollowerRun current) {
+      current.finishWrites();
+      current.end("stopped");
+    }
     thread.outcome();
     ldap.close();
   }
