@@ -15,16 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The caller's rights, asked about the very entries that a write will change. */
 public interface WriteGuard {
   /** For a write that no access rule limits. */
-  WriteGuard NONE =
-      new WriteGuard() {
-        @Override
-        public void allow(Entry target) {}
-
-        @Override
-        public boolean readable(Entry entry, AttributeType type) {
-          return true;
-        }
-      };
+  WriteGuard NONE = new PermissiveGuard() {};
 
   /**
    * Throws if the write may not be made where its names now lead. It is called at the start of each

@@ -5,11 +5,11 @@ import dev.ratchet.directory.change.Author;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.PermissiveGuard;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.tree.HiddenTrees;
-import dev.ratchet.schema.AttributeType;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,15 +81,7 @@ final class TreeDeletes {
   /** The caller's rights were checked before the tree was hidden. */
   private CompletableFuture<WriteResult> start(HiddenTrees.Hidden hidden, Author.Command command) {
     WriteGuard author =
-        new WriteGuard() {
-          @Override
-          public void allow(Entry target) {}
-
-          @Override
-          public boolean readable(Entry entry, AttributeType type) {
-            return true;
-          }
-
+        new PermissiveGuard() {
           @Override
           public long author() {
             return hidden.op().author();
@@ -103,7 +95,7 @@ final class TreeDeletes {
           // The names were given up with the request, however late the step is.
           @Override
           public long version(@Nullable Entry current, long seen, long timeMillis) {
-            return WriteGuard.super.version(current, seen, hidden.stamp().version());
+            return PermissiveGuard.super.version(current, seen, hidden.stamp().version());
           }
         };
     WriteJob job =

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.PermissiveGuard;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.write.fixture.WritableStore;
@@ -30,10 +31,7 @@ class AssertionMomentTest {
       CompletableFuture<Void> between = new CompletableFuture<>();
       CompletableFuture<Void> renamed = new CompletableFuture<>();
       WriteGuard pausing =
-          new WriteGuard() {
-            @Override
-            public void allow(Entry target) {}
-
+          new PermissiveGuard() {
             @Override
             public boolean readable(Entry entry, AttributeType type) {
               if (type.name().equals("secretary")) {

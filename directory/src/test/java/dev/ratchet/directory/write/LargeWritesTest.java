@@ -13,12 +13,12 @@ import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
+import dev.ratchet.directory.request.PermissiveGuard;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.write.fixture.WritableStore;
-import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import java.nio.file.Path;
 import java.util.List;
@@ -157,15 +157,7 @@ class LargeWritesTest {
   }
 
   private static WriteGuard onEachPlan(Runnable action) {
-    return new WriteGuard() {
-      @Override
-      public void allow(Entry target) {}
-
-      @Override
-      public boolean readable(Entry entry, AttributeType type) {
-        return true;
-      }
-
+    return new PermissiveGuard() {
       @Override
       public List<Mod> amend(Entry current, List<Mod> mods) {
         action.run();

@@ -11,10 +11,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.request.PermissiveGuard;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.write.fixture.WritableStore;
-import dev.ratchet.schema.AttributeType;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -103,15 +103,7 @@ class LateDeletesTest extends StallingServer {
   private static ResultCode keepingVersion(WritableStore store, String dn, WriteOptions options)
       throws LDAPException {
     WriteGuard guard =
-        new WriteGuard() {
-          @Override
-          public void allow(Entry target) {}
-
-          @Override
-          public boolean readable(Entry entry, AttributeType type) {
-            return true;
-          }
-
+        new PermissiveGuard() {
           @Override
           public long version(@Nullable Entry current, long seen, long timeMillis) {
             return seen + 1;

@@ -25,6 +25,7 @@ import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.change.PlainOp;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
+import dev.ratchet.directory.request.PermissiveGuard;
 import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.request.WriteResult;
@@ -34,7 +35,6 @@ import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Format;
-import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import java.nio.file.Path;
@@ -194,17 +194,12 @@ class TreeDeleteTest {
     try (WritableStore server = new WritableStore(folder)) {
       List<Dn> names = grow(server);
       WriteGuard guard =
-          new WriteGuard() {
+          new PermissiveGuard() {
             @Override
             public void allow(Entry target) throws LDAPException {
               if (target.dn().equals(names.getLast())) {
                 throw new LDAPException(ResultCode.INSUFFICIENT_ACCESS_RIGHTS);
               }
-            }
-
-            @Override
-            public boolean readable(Entry entry, AttributeType type) {
-              return true;
             }
           };
       WriteResult result = server.writer.write(server.parse(delete(TOP)), TREE, guard).join();
@@ -396,15 +391,7 @@ class TreeDeleteTest {
       grow(server);
       long portal = server.entry(BOB).id();
       WriteGuard guard =
-          new WriteGuard() {
-            @Override
-            public void allow(Entry target) {}
-
-            @Override
-            public boolean readable(Entry entry, AttributeType type) {
-              return true;
-            }
-
+          new PermissiveGuard() {
             @Override
             public long proxy() {
               return portal;
