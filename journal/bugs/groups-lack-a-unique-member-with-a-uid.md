@@ -2,10 +2,10 @@
 
 **Found by** a model, using the page in a browser.
 
-**How it shows.** A `uniqueMember` has a UID behind Ann's name. Her page lists no such group.
+**How it showed.** A `uniqueMember` has a UID behind Ann's name. Her page listed no such group.
 
-**Cause.** `DeskView.holding` searches for her bare name, and the matching rule tells the two apart.
+**Cause.** `DeskView.holding` searched for her bare name, and the matching rule tells the two apart. For `memberUid` it likewise took only her first `uid`.
 
-**Open.** No fix was tried.
+**Fix.** The list and Remove use every value by which a group holds her: each `uid`, and each `uniqueMember` with a UID that her groups have.
 
-**Test.** `known-issues/desk/groups-lack-a-unique-member-with-a-uid.py`, expected to fail.
+**Test.** `DeskActionsTest.aGroupThatHoldsHerByAnyValueIsListedAndLeft`.

@@ -2,10 +2,10 @@
 
 **Found by** a model, trying to break other fixes on real servers.
 
-**How it shows.** A rule whose scope is one group hides its members. After the group's delete, a member's history says that she joined it.
+**How it showed.** A rule whose scope is one group hides its members. After the group's delete, a member's history said that she had joined it.
 
-**Cause.** `HiddenMemberships` judges a deleted group by the nearest entry above its name, which lies outside the scope.
+**Cause.** `HiddenMemberships` judged a deleted group by the nearest entry above its name, which lies outside the scope. If another entry had taken the name, it went by that one's kind of members.
 
-**Open.** No fix was tried.
+**Fix.** Such a name also goes by the scopes that have no entry. One that marks an orphan or a conflict's loser is hidden by any scope. In the history, a name that a deleted entry may have had is judged for both `member` and `uniqueMember`, so a rule on one of them can hide more there than it did while the group lived.
 
-**Test.** `known-issues/signin/history-shows-a-hidden-membership-once-its-group-is-deleted.py`, expected to fail.
+**Test.** `DeskHistoryTest`.

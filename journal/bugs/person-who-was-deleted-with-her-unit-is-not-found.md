@@ -2,10 +2,10 @@
 
 **Found by** a model, using the page in a browser.
 
-**How it shows.** After a tree delete, a search among the deleted finds nobody of that unit.
+**How it showed.** After a tree delete, a search among the deleted found nobody of that unit.
 
-**Cause.** The recycle bin lists a tree delete by its top.
+**Cause.** `DeskView` read each tombstone as an undelete would show it, which is nothing while its parent is deleted.
 
-**Open.** No fix was tried. The page could not undelete her alone either, since her parent is gone.
+**Fix.** It reads her in her place below the deleted units, so roles and read rules apply as they would there. Her page and a refused undelete say that an administrator must first bring the unit back.
 
-**Test.** `known-issues/desk/person-who-was-deleted-with-her-unit-is-not-found.py`, expected to fail.
+**Test.** `DeskActionsTest.aPersonWhoseUnitsAreDeletedIsFoundButNotUndeleted`, and the one after it.

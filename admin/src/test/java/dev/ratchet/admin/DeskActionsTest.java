@@ -2,9 +2,11 @@ package dev.ratchet.admin;
 
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
 import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.directory.write.fixture.WritableStore.delete;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static dev.ratchet.directory.write.fixture.WritableStore.unit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,7 +19,6 @@ import dev.ratchet.admin.desk.DeskView;
 import dev.ratchet.directory.request.Requester;
 import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.directory.write.fixture.TwoStores;
-import dev.ratchet.history.ShownChange;
 import dev.ratchet.platform.Json;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.security.Security;
@@ -28,8 +29,14 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeskActionsTest extends TwoStores {
+  private static final String WARD = "ou=ward,ou=icu,o=h";
+  private static final String EVE = "uid=eve,ou=night," + WARD;
+
   @AutoClose private Security security;
   private String ann;
 
@@ -110,18 +117,55 @@ class DeskActionsTest extends TwoStores {
   }
 
   @Test
-  void theHistoryHidesTheNamesOfADeletedScope() {
-    String unit = "ou=confidential,o=h";
-    east.save(unit(unit), person("uid=vip," + unit));
-    east.save("dn: cn=hide,cn=config|objectClass: ratchetReadRule|ratchetScope: " + unit);
-    east.save(delete("uid=vip," + unit), delete(unit));
-    Caller bob = security.bind(BOB, "pw".getBytes(UTF_8), "").join().caller();
-    var managers =
-        new ShownChange.Values("manager", List.of(), List.of("uid=vip," + unit, BOB), "");
-    var change = new ShownChange("", ANN, "", "", "", "", "", "", "", List.of(managers));
+  void aPersonWhoseUnitsAreDeletedIsFoundButNotUndeleted() {
+    east.save(unit(WARD), unit("ou=night," + WARD), person(EVE));
+    String eve = Long.toString(east.entry(EVE).id());
+    east.save(delete(EVE), delete("ou=night," + WARD), delete(WARD));
+    DeskView view = view(security.operator());
 
-    assertThat(view(bob).seen(change, east.entry(ANN)).attributes().getFirst().newValues())
-        .containsExactly(BOB);
+    assertThat(view.findDeleted("eve").entries()).extracting(Desk.Found::dn).containsExactly(EVE);
+    assertThat(view.person(eve).obstacles()).singleElement().asString().contains("its unit");
+    assertThatThrownBy(() -> take(new Desk.Action(eve, "undelete", "", "")))
+        .hasMessageContaining("its unit");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"icu,lab,1", "lab,lab,0", "icu,ward,0"})
+  void butOnlyByThoseWhoMayReadHerAndLookAfterHer(String served, String hidden, int found) {
+    east.save(unit(WARD), unit("ou=night," + WARD), person(EVE));
+    east.save(
+        "dn: cn=desk,cn=config|objectClass: ratchetAccessRule|ratchetRole: help-desk|member: %s|ratchetScope: ou=%s,o=h"
+            .formatted(BOB, served),
+        "dn: cn=hide,cn=config|objectClass: ratchetReadRule|ratchetScope: "
+            + (hidden.equals("ward") ? WARD : "ou=lab,o=h"));
+    east.save(delete(EVE), delete("ou=night," + WARD), delete(WARD));
+    Caller bob = security.bind(BOB, "pw".getBytes(UTF_8), "").join().caller();
+
+    assertThat(view(bob).findDeleted("eve").entries()).hasSize(found);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "groupOfUniqueNames|uniqueMember: ANN#'01'B|uniqueMember: ANN#'1'B|uniqueMember: BOB#'01'B",
+        "posixGroup|gidNumber: 7000|memberUid: annie|memberUid: bob"
+      })
+  void aGroupThatHoldsHerByAnyValueIsListedAndLeft(String members) {
+    String ward = "cn=ward,o=h";
+    east.save(modify(ANN, "add: uid|uid: annie"));
+    east.save("dn: " + ward + "|objectClass: " + members.replace("ANN", ANN).replace("BOB", BOB));
+    east.save(rename("ou=icu,o=h", "ou=care", null));
+    String bob = Long.toString(east.entry("uid=bob,ou=care,o=h").id());
+    assertThat(groups(ann)).containsExactly(NURSES, ward);
+
+    take(new Desk.Action(ann, "leave", Long.toString(east.entry(ward).id()), ""));
+
+    assertThat(groups(ann)).containsExactly(NURSES);
+    assertThat(groups(bob)).containsExactly(ward);
+  }
+
+  private List<String> groups(String id) {
+    return view(security.operator()).person(id).groups().stream().map(Desk.Found::dn).toList();
   }
 
   @Test

@@ -56,6 +56,9 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
   }
 
   private Desk.Done undelete(Entry account) {
+    if (view.deletedUnit(account).orElse(null) instanceof String reason) {
+      throw new HttpRefusal(409, "Not done: " + reason);
+    }
     if (account.values(Types.UID.attr()).stream()
         .anyMatch(uid -> view.directory().holding(Types.UID, uid, 1).length > 0)) {
       throw new HttpRefusal(
@@ -124,7 +127,7 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
   private Desk.Done regroup(Entry account, Entry group, boolean joins) {
     List<Mod> mods =
         view.memberTypes(group).stream()
-            .flatMap(type -> Stream.ofNullable(DeskView.holding(type, account)))
+            .flatMap(type -> view.holding(type, account))
             .limit(joins ? 1 : Long.MAX_VALUE)
             .map(term ->
                 new Mod(joins ? Mod.Kind.ADD : Mod.Kind.DELETE, term.attr(), List.of(term.value())))

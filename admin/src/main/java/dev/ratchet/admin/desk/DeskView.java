@@ -7,9 +7,12 @@ import dev.ratchet.admin.console.NameSearch;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.Members;
+import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.search.Access;
@@ -28,11 +31,15 @@ import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.BarMark;
 import dev.ratchet.security.signin.Way;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -120,7 +127,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
         ? new Desk.Person(
             found(entry),
             details,
-            List.of("The account is deleted."),
+            List.of("The account is deleted" + deletedUnit(entry).map("; "::concat).orElse(".")),
             true,
             List.of(),
             List.of(),
@@ -154,10 +161,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
     Cursor cursor =
         search(
             new Filter.Or(
-                MEMBERS.stream()
-                    .flatMap(type -> Stream.ofNullable(holding(type, account)))
-                    .map(Filter.class::cast)
-                    .toList()),
+                MEMBERS.stream().<Filter>flatMap(type -> holding(type, account)).toList()),
             (group, filter) -> access.entry(group) && access.matches(filter, group));
     while (!cursor.done()) {
       if (cursor.next() instanceof Entry group) {
@@ -168,14 +172,41 @@ public record DeskView(Directory directory, Security security, ReadAccess access
     return groups;
   }
 
-  /** The term for the groups that hold the account in that attribute. Null if none can. */
-  static Filter.@Nullable Equal holding(AttributeType type, Entry account) {
-    if (!type.equals(Types.MEMBER_UID)) {
-      return Filter.Equal.of(type.attr(), account.dn());
+  /** A term for each value by which groups may hold the account there, the usual one first. */
+  Stream<Filter.Equal> holding(AttributeType type, Entry account) {
+    if (type.equals(Types.MEMBER_UID)) {
+      return account.values(Types.UID.attr()).stream().map(uid -> term(type, uid));
     }
-    return account.first(Types.UID.attr()) instanceof byte[] uid
-        ? new Filter.Equal(type.attr(), uid, type.prepare(uid), null)
-        : null;
+    return Stream.concat(
+        Stream.of(Filter.Equal.of(type.attr(), account.dn())),
+        type.equals(Types.UNIQUE_MEMBER)
+            ? valuesWithUid(account).stream().map(value -> term(type, value))
+            : Stream.empty());
+  }
+
+  private static Filter.Equal term(AttributeType type, byte[] value) {
+    return new Filter.Equal(type.attr(), value, type.prepare(value), null);
+  }
+
+  /** Such a uniqueMember is not equal to the bare name. */
+  private List<byte[]> valuesWithUid(Entry account) {
+    Set<byte[]> values = new TreeSet<>(Arrays::compare);
+    for (long id : account.groups()) {
+      if (directory.get(id) instanceof Entry group) {
+        Members.named(
+            directory.published(),
+            group,
+            MemberKind.UNIQUE_MEMBER,
+            text -> {
+              if (text.member() == account.id()
+                  && UidValue.of(MemberKind.UNIQUE_MEMBER, text.shown()) != null) {
+                values.add(text.shown());
+              }
+              return true;
+            });
+      }
+    }
+    return List.copyOf(values);
   }
 
   /** The attributes in which its classes let an entry have members. */
@@ -217,16 +248,13 @@ public record DeskView(Directory directory, Security security, ReadAccess access
 
   private List<String> seen(Entry account, Attr attr, List<String> values) {
     return values.stream()
-        .filter(value -> access.asSeen(account, only(attr, value)) != null)
+        .filter(value -> access.pastValue(account, attr, value.getBytes(UTF_8)))
         .toList();
   }
 
-  private static Attribute only(Attr attr, String value) {
-    return Attribute.of(attr, List.of(value.getBytes(UTF_8)));
-  }
-
   private String seenName(String name) {
-    return access.asSeen(only(Types.MEMBER.attr(), name)) == null ? "(hidden)" : name;
+    Attribute value = Attribute.of(Types.MEMBER.attr(), List.of(name.getBytes(UTF_8)));
+    return access.asSeen(value) == null ? "(hidden)" : name;
   }
 
   /**
@@ -257,8 +285,17 @@ public record DeskView(Directory directory, Security security, ReadAccess access
     return directory.get(entry.id()) == null;
   }
 
+  /** Why the page cannot undelete an account. Empty if its parent is live. */
+  Optional<String> deletedUnit(Entry account) {
+    return Optional.ofNullable(Tombstone.of(directory, account.parentId()))
+        .map(_ ->
+            "its unit is deleted too, and an administrator must first bring that back with ratchet undelete.");
+  }
+
   private @Nullable Entry deleted(long id) {
-    return Tombstone.of(directory, id) instanceof Tombstone kept ? kept.undeleted() : null;
+    return Tombstone.of(directory, id) instanceof Tombstone kept
+        ? kept.undeletedWithParents()
+        : null;
   }
 
   private boolean looksAfter(Entry entry) {

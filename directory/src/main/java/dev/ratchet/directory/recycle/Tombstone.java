@@ -23,8 +23,10 @@ import dev.ratchet.model.Format;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Rdn;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -146,15 +148,38 @@ public final class Tombstone {
     return revived;
   }
 
+  private Row revivedRow() {
+    return Objects.requireNonNull(Row.live(id, StateCodec.encode(revived())));
+  }
+
   /** The entry as an undelete would show it, or null while its parent is not live. */
   public @Nullable Entry undeleted() {
     Entry entry = undeletedAnywhere();
     return entry.parentId() == name().parent() ? entry : null;
   }
 
-  /** The same, but as an orphan while its parent is not live. */
+  /** The same once the deleted entries above it are back too. Null if one of those is not kept. */
+  public @Nullable Entry undeletedWithParents() {
+    EntryFinder lookup = new EntryFinder(published);
+    SequencedMap<Long, Row> rows = new LinkedHashMap<>();
+    // Two moves can make a cycle.
+    for (Tombstone at = this;
+        at != null && rows.putIfAbsent(at.id, at.revivedRow()) == null;
+        at = of(published, at.name().parent())) {
+      if (lookup.entry(at.name().parent()) instanceof Entry live) {
+        Entry entry = live;
+        for (Row row : rows.sequencedValues().reversed()) {
+          entry = new Entry(lookup, row, Tree.assumed(entry.place(), row));
+        }
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  /** The entry as an undelete would show it, but as an orphan while its parent is not live. */
   public Entry undeletedAnywhere() {
-    Row row = Objects.requireNonNull(Row.live(id, StateCodec.encode(revived())));
+    Row row = revivedRow();
     EntryFinder lookup = new EntryFinder(published);
     Entry parent =
         Objects.requireNonNullElseGet(

@@ -1,14 +1,18 @@
 package dev.ratchet.security.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.dynamic.DynamicGroup;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Rights;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,15 +37,32 @@ record HiddenMemberships(Entry member, ReadAccess access, Directory directory) {
     return rights.readRules().hideMembership(member, group, list, rights);
   }
 
-  /** A group that has been deleted or renamed since goes by the nearest entry above its name. */
   boolean hides(byte[] value) {
-    if (!(Dn.parseOrNull(value) instanceof Dn dn)) {
-      return false;
-    }
-    return directory.get(dn) instanceof Entry group
-        ? hides(group)
-        : directory.get(directory.matched(dn)) instanceof Entry above
-            && (hides(above, Types.MEMBER) || hides(above, Types.UNIQUE_MEMBER));
+    return Dn.parseOrNull(value) instanceof Dn dn
+        && (directory.get(dn) instanceof Entry group ? hides(group) : hidesAnyGroupNamed(dn));
+  }
+
+  /**
+   * The same for a value in the history, where a name may be that of its entry's deleted namesake.
+   */
+  boolean hidesPast(byte[] value) {
+    return hides(value)
+        || (Dn.parseOrNull(value) instanceof Dn dn && mayBeDeleted(dn) && hidesAnyGroupNamed(dn));
+  }
+
+  private boolean mayBeDeleted(Dn dn) {
+    FormerNames names = new FormerNames(directory.published().store());
+    return !dn.isRoot() && names.deletedAs(dn.rdn().normalized().getBytes(UTF_8), 1).length > 0;
+  }
+
+  /** It goes by the nearest entry at or above the name, and by the scopes that have no entry. */
+  private boolean hidesAnyGroupNamed(Dn dn) {
+    Entry nearest = directory.get(directory.matched(dn));
+    Rights rights = access.rights();
+    return Stream.of(Types.MEMBER, Types.UNIQUE_MEMBER)
+        .anyMatch(list ->
+            (nearest != null && hides(nearest, list))
+                || rights.readRules().hideMembershipByName(member, dn, list, rights));
   }
 
   /** A term that names such a group is undefined, so that its negation admits no member either. */

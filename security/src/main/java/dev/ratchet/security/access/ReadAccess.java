@@ -140,6 +140,14 @@ public final class ReadAccess implements Reader {
     return !(hiddenGroupsOf(member) instanceof HiddenMemberships hidden && hidden.hides(group));
   }
 
+  /** Whether the caller may see a value that an entry's history has in that attribute. */
+  public boolean pastValue(Entry entry, Attr attr, byte[] value) {
+    return asSeen(Attribute.of(attr, List.of(value))) != null
+        && !(attr.type().equals(Types.MEMBER_OF)
+            && hiddenGroupsOf(entry) instanceof HiddenMemberships hidden
+            && hidden.hidesPast(value));
+  }
+
   /** Null if no rule hides any group's members from the caller. */
   @Nullable HiddenMemberships hiddenGroupsOf(Entry member) {
     return isUnderRules() && rights().readRules().mayHideMembers(rights())

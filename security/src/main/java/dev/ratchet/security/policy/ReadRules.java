@@ -2,6 +2,7 @@ package dev.ratchet.security.policy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.schema.AttributeType;
@@ -109,7 +110,7 @@ public final class ReadRules {
       return true;
     }
     for (Dn at = name; !at.isRoot(); at = at.parent()) {
-      if (at.rdn().equals(LOST_AND_FOUND) || isMarked(at.rdn())) {
+      if (isDisplaced(at.rdn())) {
         return true;
       }
       for (ReadRule rule : onEntries) {
@@ -121,10 +122,12 @@ public final class ReadRules {
     return false;
   }
 
-  private static boolean isMarked(Rdn rdn) {
-    return new String(rdn.avas().getFirst().value(), UTF_8)
-        .toLowerCase(Locale.ROOT)
-        .contains(CONFLICT_MARK);
+  /** Whether a name with this RDN may not be the one that its entry was given. */
+  private static boolean isDisplaced(Rdn rdn) {
+    return rdn.equals(LOST_AND_FOUND)
+        || new String(rdn.avas().getFirst().value(), UTF_8)
+            .toLowerCase(Locale.ROOT)
+            .contains(CONFLICT_MARK);
   }
 
   /** Whether a rule may hide any group's members from the caller. */
@@ -149,6 +152,20 @@ public final class ReadRules {
         && !onList.shown
         && (onList.depth == ReadRule.OUTRANKS_ALL
             || !ruling(Types.MEMBER_OF, member, rights).shown);
+  }
+
+  /** The same for a deleted group, by the scopes that no live entry above its name stands for. */
+  public boolean hideMembershipByName(Entry member, Dn group, AttributeType list, Rights rights) {
+    boolean displaced = group.rdns().stream().anyMatch(ReadRules::isDisplaced);
+    return all.stream()
+        .filter(rule -> rule.isAbout(list) && !rule.admits(rights))
+        .filter(rule ->
+            rule.scopes().tops().stream()
+                .anyMatch(
+                    top -> displaced || (top.id() == EntryId.NONE && group.isWithin(top.name()))))
+        .anyMatch(rule ->
+            rule.audience().contains(ReadRule.Audience.NOBODY_ELSE)
+                || !ruling(Types.MEMBER_OF, member, rights).shown);
   }
 
   boolean showAttribute(Entry entry, AttributeType type, Rights rights) {
