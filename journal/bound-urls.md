@@ -18,6 +18,24 @@ A DN value ends with its entry. A name in a URL passes to the next holder instea
 Under 0.6.0 a site may have renamed a unit and given its name to a new one, which the group then meant. The upgrade must not undo that.
 So the first rename under format 5 says so in its change, and plain text follows no earlier one. That also keeps all servers alike during the upgrade.
 
+## Deletes
+
+A URL gets another stored form if it is written again after a rename, an add or a delete of an entry that it names. A later delete beyond a cut must end that form too.
+
+| Option | Verdict |
+|---|---|
+| End the forms that the deleting server can work out | Built first. It cannot know a name from beyond the cut. |
+| Store only the bound names | Not built. The URL would no longer show as it was written, so a client could not delete the value that it added. |
+| Let a URL that is written back keep its form | Not built. It misses one that is deleted and added again. |
+| At a read, let a removal end earlier values that show alike | Not built. A rename can make two URLs show alike, so one would vanish long after the other's delete. |
+| **Remove a key for the bound names, and one for the text** | Chosen (`UrlRemovals`). |
+
+Both keys follow from a stored form alone, so no later rename changes what a delete has ended. They are removed values like any other, and count when they are condensed.
+The deleting server leaves out a key if a URL that stays has it too, as when two URLs differ only in how they spell a name. Such a URL that it has not seen is ended, and so is one with the same text whose name has passed to another entry.
+The entry's next write ends the overruled forms themselves, as it does for DN values.
+
+Each deleted URL leaves two more removed values of 32 bytes. A read of a group's URLs decodes its stamps.
+
 ## Dates
 
 SSSD keeps a group's members until its `modifyTimestamp` differs.

@@ -12,10 +12,16 @@ import static dev.ratchet.directory.write.fixture.WritableStore.unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.entry.Attribute;
+import dev.ratchet.directory.entry.BoundUrls;
+import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.model.Format;
 import dev.ratchet.schema.Types;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dynamic group of all in the ICU, while the entries that its URL names are renamed. */
 class BoundUrlsTest extends TwoServers {
@@ -28,6 +34,10 @@ class BoundUrlsTest extends TwoServers {
 
   private static String group(String url) {
     return "dn: " + GROUP + "|objectClass: groupOfURLs|memberURL: " + url;
+  }
+
+  private static String edit(String kind, String... urls) {
+    return modify(GROUP, kind + ": memberURL|memberURL: " + String.join("|memberURL: ", urls));
   }
 
   private static int members(Fixture at) {
@@ -104,6 +114,124 @@ class BoundUrlsTest extends TwoServers {
     write(server, rename(ICU, "ou=ward", null));
     write(server, modify(GROUP, "delete: memberURL|memberURL: " + url(WARD)));
     assertAfterHeal(url(LAB), 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4,replace", "5,replace", "4,add", "5,add"})
+  void aLaterDeleteEndsAUrlThatWasWrittenUnderAnUnseenName(int format, String how) {
+    server.core.format = format;
+    write(server, group(url("OU=icu,%20o=h")) + "|memberURL: " + url(LAB));
+    server.core.format = Format.FIFTH;
+    heal();
+    write(other, rename(ICU, "ou=ward", null));
+    if (how.equals("add")) {
+      write(other, edit("delete", url(WARD)), edit("add", url(WARD)));
+    } else {
+      write(other, edit("replace", url(WARD), url(LAB)));
+    }
+    write(server, edit("delete", url("OU=icu,%20o=h")));
+    assertAfterHeal(url(LAB), 1);
+  }
+
+  @Test
+  void alsoTheLastOneWhoseNameIsInItsFilterUntilItIsAddedAgain() {
+    String url = "ldap:///o=h??sub?(&(manager=%s)(sn=*))";
+    write(server, set(ANN, "manager", CAT), group(url.formatted(CAT)));
+    heal();
+    write(other, rename(CAT, "uid=kit", null));
+    String renamed = other.values(GROUP, "memberURL").getFirst();
+    write(other, edit("replace", renamed));
+    write(server, rename(CAT, "uid=puss", null), rename("uid=puss," + LAB, "uid=cat", null));
+    write(server, edit("delete", url.formatted(CAT)));
+    heal();
+    for (Fixture at : List.of(server, other)) {
+      assertThat(at.entry(GROUP).has(BoundUrls.ATTR)).isFalse();
+      assertThat(members(at)).isZero();
+    }
+    write(other, edit("add", renamed.replace("uid=kit", "uid=cat")));
+    assertAfterHeal(renamed.replace("uid=kit", "uid=cat"), 1);
+  }
+
+  @Test
+  void anEarlierDeleteDoesNot() {
+    write(server, group(url(ICU)));
+    heal();
+    write(server, edit("delete", url(ICU)));
+    write(other, rename(ICU, "ou=ward", null), edit("replace", url(WARD)));
+    assertAfterHeal(url(WARD), 2);
+  }
+
+  @Test
+  void norOneOfAnotherUnitThatHadTheName() {
+    write(server, group(url(ICU)), rename(ICU, "ou=ward", null), rename(LAB, "ou=icu", null));
+    heal();
+    write(other, edit("add", url(ICU)));
+    write(server, edit("delete", url(WARD)));
+    assertAfterHeal(url(ICU), 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Format.FOURTH, Format.FIFTH})
+  void aUrlOutlivesTheDeleteOfOneWithItsOldText(int format) {
+    server.core.format = format;
+    write(server, group(url(ICU)));
+    server.core.format = Format.FIFTH;
+    write(server, rename(ICU, "ou=ward", null), unit(ICU));
+    write(server, edit("add", url(ICU)), edit("delete", url(ICU)));
+    assertAfterHeal(url(WARD), 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,false", "false,true", "true,true"})
+  void aLaterDeleteEndsAUrlThatWasWrittenBackAsItsBaseCameOrWent(boolean went, boolean came) {
+    if (went) {
+      write(server, unit(WARD));
+    }
+    write(server, group(url(WARD)) + "|memberURL: " + url(LAB));
+    heal();
+    if (went) {
+      write(other, delete(WARD));
+    }
+    if (came) {
+      write(other, unit(WARD));
+    }
+    write(other, edit("replace", url(WARD), url(LAB)));
+    write(server, edit("delete", url(WARD)));
+    assertAfterHeal(url(LAB), 1);
+  }
+
+  @Test
+  void theDeleteHoldsOnceItIsCondensed() {
+    write(server, group(url(ICU)) + "|memberURL: " + url(LAB));
+    heal();
+    write(other, rename(ICU, "ou=ward", null), edit("replace", url(WARD), url(LAB)));
+    String large = url("ou=" + "x".repeat(5000) + ",o=h");
+    write(server, edit("delete", url(ICU)), edit("add", large), edit("delete", large));
+    write(server, set(GROUP, "description", "tidied"));
+    assertThat(storedUrls().elements()).hasSize(1);
+    assertAfterHeal(url(LAB), 1);
+    write(server, set(GROUP, "description", "tidied again"));
+    assertThat(storedUrls().values()).hasSize(1);
+  }
+
+  private StampedValues storedUrls() {
+    return (StampedValues)
+        Objects.requireNonNull(server.entry(GROUP).state().attribute("memberURL"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aUrlOutlivesTheDeleteOfItsOtherSpelling(boolean atOnce) {
+    String respelled = url("OU=icu,o=h");
+    write(server, group(url(ICU)));
+    if (atOnce) {
+      write(server, edit("delete", url(ICU)) + "|-|add: memberURL|memberURL: " + respelled);
+    } else {
+      write(server, edit("add", respelled), edit("delete", url(ICU)));
+    }
+    assertAfterHeal(respelled, 2);
+    write(other, rename(ICU, "ou=ward", null));
+    assertAfterHeal(url(WARD), 2);
   }
 
   @Test

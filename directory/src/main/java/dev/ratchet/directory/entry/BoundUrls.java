@@ -8,20 +8,18 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the names in a memberURL follow their entries, as DN values do. No rename edits a URL.
@@ -34,7 +32,7 @@ public record BoundUrls(EntryFinder lookup) {
   /** Of a URL that a client may write. A longer one is too costly to parse at every read. */
   public static final int MAX_BYTES = 256 << 10;
 
-  private static final String MARK = " ratchet-names=";
+  static final String MARK = " ratchet-names=";
   private static final Pattern PAIRS = Pattern.compile("[0-9a-f,]+");
   private static final HexFormat HEX = HexFormat.of();
 
@@ -56,6 +54,10 @@ public record BoundUrls(EntryFinder lookup) {
       }
       return new Parts(text.substring(0, at), forms);
     }
+
+    byte[] form(Dn name) {
+      return forms.getOrDefault(name.toString(), name.toString().getBytes(UTF_8));
+    }
   }
 
   /** Whether a client's text would be taken for a stored form. */
@@ -65,23 +67,6 @@ public record BoundUrls(EntryFinder lookup) {
 
   /** The form in which format 5 stores a URL. */
   public byte[] bind(byte[] value) {
-    return bind(value, dn -> dn);
-  }
-
-  /**
-   * The form that a held URL gets if it is written back on a server which has seen none of the
-   * renames that it has followed. Only plain text gets a new one.
-   */
-  public byte[] writtenBack(Referent held) {
-    if (isImitatedBy(held.stored()) || Arrays.equals(held.stored(), held.shown())) {
-      return held.stored();
-    }
-    Iterator<Dn> now = namesIn(held.shown(), new NameResolver(lookup).schema()).iterator();
-    return bind(held.stored(), dn -> now.hasNext() ? now.next() : dn);
-  }
-
-  /** {@code now} gives the present name of what each name in turn stands for. */
-  private byte[] bind(byte[] value, UnaryOperator<Dn> now) {
     if (value.length > MAX_BYTES) {
       return value;
     }
@@ -93,11 +78,25 @@ public record BoundUrls(EntryFinder lookup) {
             resolver.schema(),
             dn -> {
               byte[] name = dn.toString().getBytes(UTF_8);
-              byte[] form = resolver.bind(now.apply(dn).toString().getBytes(UTF_8));
-              pairs.add(HEX.formatHex(name) + "," + HEX.formatHex(form));
+              pairs.add(HEX.formatHex(name) + "," + HEX.formatHex(resolver.bind(name)));
               return dn;
             });
     return pairs.isEmpty() ? value : (url + MARK + String.join(",", pairs)).getBytes(UTF_8);
+  }
+
+  static String asWritten(byte[] stored) {
+    return Parts.of(stored).url;
+  }
+
+  /** A stored value's URL with the bound form in place of each name. Null for plain text. */
+  static @Nullable String withBoundNames(byte[] stored, Schema schema) {
+    Parts parts = Parts.of(stored);
+    return parts.forms.isEmpty() || parts.url.length() > MAX_BYTES
+        ? null
+        : UrlNames.replace(
+            parts.url,
+            schema,
+            dn -> Objects.requireNonNullElse(Dn.parseOrNull(parts.form(dn)), dn));
   }
 
   /** A stored value with the present names. {@code written} is the version of its write. */
@@ -114,21 +113,19 @@ public record BoundUrls(EntryFinder lookup) {
         UrlNames.replace(
             parts.url,
             resolver.schema(),
-            dn -> {
-              byte[] form = parts.forms.getOrDefault(dn.toString(), dn.toString().getBytes(UTF_8));
-              return Objects.requireNonNullElse(resolver.nameOrSuccessor(form, since), dn);
-            });
+            dn -> Objects.requireNonNullElse(resolver.nameOrSuccessor(parts.form(dn), since), dn));
     return parts.forms.isEmpty() && url.equals(parts.url) ? stored : url.getBytes(UTF_8);
   }
 
   /**
-   * Every stored value of an entry, with what it shows as. One in the entry's name stays as it is.
+   * An entry's stored values with what they show as, apart from those that {@link UrlRemovals} has
+   * ended. One in the entry's name stays as it is.
    */
   public List<Referent> of(Entry entry, List<byte[]> stored) {
     return lookup.namesFor(
         entry.id(),
         () ->
-            stored.stream()
+            UrlRemovals.standing(entry, stored).stream()
                 .map(value ->
                     NamedValues.isPartOf(entry.dn().rdn(), ATTR.type(), value)
                         ? Referent.literal(value)
@@ -139,25 +136,25 @@ public record BoundUrls(EntryFinder lookup) {
                 .toList());
   }
 
-  Attribute attribute(Entry entry, Attribute stored) {
+  /** Null if no URL is left. */
+  @Nullable Attribute attribute(Entry entry, Attribute stored) {
     Set<ByteBuffer> seen = new HashSet<>();
-    return Attribute.of(
-        ATTR,
+    List<byte[]> urls =
         of(entry, stored.values()).stream()
             .map(Referent::shown)
             .filter(value -> seen.add(ByteBuffer.wrap(value)))
-            .toList());
+            .toList();
+    return urls.isEmpty() ? null : Attribute.of(ATTR, urls);
   }
 
   /** The names in an entry's URLs, as they are now. */
   public static Set<Dn> namesIn(Entry entry) {
     Set<Dn> names = new HashSet<>();
-    entry.values(ATTR).forEach(url -> names.addAll(namesIn(url, entry.schema())));
+    entry.values(ATTR).forEach(url -> addNames(url, entry.schema(), names));
     return names;
   }
 
-  private static List<Dn> namesIn(byte[] url, Schema schema) {
-    List<Dn> names = new ArrayList<>();
+  private static void addNames(byte[] url, Schema schema, Set<Dn> names) {
     if (url.length <= MAX_BYTES) {
       var _ =
           UrlNames.replace(
@@ -168,6 +165,5 @@ public record BoundUrls(EntryFinder lookup) {
                 return dn;
               });
     }
-    return names;
   }
 }

@@ -23,7 +23,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The owners and the like that were removed later in another form: see {@link Binding}. */
+/**
+ * The owners and the like that were removed later in another form: see {@link Binding} and {@link
+ * UrlRemovals}.
+ */
 public final class OverruledValues {
   private OverruledValues() {}
 
@@ -42,18 +45,23 @@ public final class OverruledValues {
    * has its value's version, and so undoes no later add.
    */
   public static List<Edit> endings(Entry entry, PublishedState published) {
-    if (!entry.row().flawed()) {
+    if (!entry.row().flawed() && !entry.hasUrls()) {
       return List.of();
     }
     NameResolver resolver = new NameResolver(new EntryFinder(published));
     List<Edit> edits = new ArrayList<>(0);
     for (AttributeState attribute : entry.state().attributes()) {
       AttributeType type = published.catalog().schema().attr(attribute.name()).type();
-      if (attribute instanceof StampedValues set
-          && (Catalog.followsNames(type) || StrayReferences.possibleIn(type))) {
+      if (attribute instanceof StampedValues set) {
+        List<Element> overruled = List.of();
+        if (set.name().equals(BoundUrls.ATTR.name())) {
+          overruled = UrlRemovals.overruled(entry);
+        } else if (entry.row().flawed()
+            && (Catalog.followsNames(type) || StrayReferences.possibleIn(type))) {
+          overruled = of(set, resolver);
+        }
         SortedMap<Long, Long> versions = new TreeMap<>();
-        of(set, resolver)
-            .forEach(each -> versions.put(set.hash(each.value()), each.stamp().version()));
+        overruled.forEach(each -> versions.put(set.hash(each.value()), each.stamp().version()));
         if (!versions.isEmpty()) {
           edits.add(new Edit.Condense(set.name(), Removals.of(versions)));
         }

@@ -28,7 +28,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the edits of a manager, an owner or the like from shown names into stored values. */
-final class NameBinder {
+final class NameBinder extends ValueBinder {
   private final Attr attr;
   private final @Nullable Entry entry;
   private final Rdn rdn;
@@ -132,35 +132,14 @@ final class NameBinder {
     return others;
   }
 
-  /** The additions must come before the removals. */
-  List<Edit> bind(List<Edit> edits) throws Refusal {
-    List<Edit> bound = new ArrayList<>(edits.size());
-    Set<ByteBuffer> settled = new HashSet<>();
-    for (Edit edit : edits) {
-      switch (edit) {
-        case Edit.Replace replace -> {
-          List<byte[]> values = new ArrayList<>();
-          for (byte[] value : replace.values()) {
-            values.add(replaced(value));
-          }
-          values.removeIf(value -> !settled.add(ByteBuffer.wrap(value)));
-          bound.add(new Edit.Replace(attr.name(), values));
-        }
-        case Edit.Value value -> {
-          for (byte[] form : value.present() ? List.of(stored(value.value())) : forms(value)) {
-            if (settled.add(ByteBuffer.wrap(form))) {
-              bound.add(new Edit.Value(attr.name(), form, value.present()));
-            }
-          }
-        }
-        default -> bound.add(edit);
-      }
-    }
-    return bound;
+  @Override
+  List<Edit.Value> forms(Edit.Value edit) throws Refusal {
+    return (edit.present() ? List.of(stored(edit.value())) : removed(edit))
+        .stream().map(form -> new Edit.Value(attr.name(), form, edit.present())).toList();
   }
 
   /** Every form that is stored, and the one that another server would have added. */
-  private List<byte[]> forms(Edit.Value removal) throws Refusal {
+  private List<byte[]> removed(Edit.Value removal) throws Refusal {
     List<byte[]> forms = new ArrayList<>(List.of(stored(removal.value())));
     for (Referent value : shownAs(removal.value())) {
       forms.add(value.stored());
@@ -170,7 +149,8 @@ final class NameBinder {
   }
 
   /** As with a member, a replace that keeps an unbound owner does not bind it. */
-  private byte[] replaced(byte[] value) throws Refusal {
+  @Override
+  byte[] replaced(byte[] value) throws Refusal {
     List<Referent> known = attr.equals(Types.OWNER.attr()) ? shownAs(value) : List.of();
     if (entry == null
         || known.isEmpty()

@@ -5,7 +5,9 @@ import dev.ratchet.directory.change.KeptValues;
 import dev.ratchet.directory.change.PasswordLineage;
 import dev.ratchet.directory.change.Provenance.Prior;
 import dev.ratchet.directory.entry.Bars;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.UrlRemovals;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.model.Format;
@@ -137,8 +139,10 @@ final class OldValues {
     if (Bars.mayRestOnCopy(attr)) {
       return entry.values(attr);
     }
-    return entry.state().attribute(attribute) instanceof AttributeState state
-        ? state.values()
-        : List.of();
+    List<byte[]> values =
+        entry.state().attribute(attribute) instanceof AttributeState state
+            ? state.values()
+            : List.of();
+    return attr.equals(BoundUrls.ATTR) ? UrlRemovals.standing(entry, values) : values;
   }
 }

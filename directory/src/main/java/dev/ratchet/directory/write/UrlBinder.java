@@ -7,33 +7,38 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NamedValues;
 import dev.ratchet.directory.entry.Referent;
+import dev.ratchet.directory.entry.UrlRemovals;
 import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Schema;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the edits of memberURL from shown URLs into stored values: see {@link BoundUrls}. */
-final class UrlBinder {
+final class UrlBinder extends ValueBinder {
   private static final Attr ATTR = BoundUrls.ATTR;
 
   private final BoundUrls urls;
   private final boolean binds;
   private final Rdn rdn;
+  private final Schema schema;
   private final Map<ByteBuffer, List<Referent>> held;
 
   /** {@code rdn} is the one that the entry will have. The entry is null for an add. */
   UrlBinder(Reads reads, @Nullable Entry entry, Rdn rdn) {
     this.rdn = rdn;
+    schema = reads.directory().schema();
     urls = new BoundUrls(new EntryFinder(reads.directory().published()));
     binds = reads.stamping().format() >= Format.FIFTH;
     held =
@@ -43,38 +48,68 @@ final class UrlBinder {
             : Map.of();
   }
 
-  /** An edit of a URL ends its other forms. The additions must come before the removals. */
+  @Override
   List<Edit> bind(List<Edit> edits) throws Refusal {
-    List<Edit> bound = new ArrayList<>(edits.size());
-    Set<ByteBuffer> settled = new HashSet<>();
-    for (Edit edit : edits) {
-      switch (edit) {
-        case Edit.Replace replace -> {
-          List<byte[]> values = new ArrayList<>();
-          for (byte[] value : replace.values()) {
-            values.add(stored(value));
-          }
-          bound.add(new Edit.Replace(ATTR.name(), values));
-        }
-        case Edit.Value value -> {
-          byte[] own = stored(value.value());
-          if (settled.add(ByteBuffer.wrap(own))) {
-            bound.add(new Edit.Value(ATTR.name(), own, value.present()));
-          }
-          for (Referent other :
-              held.getOrDefault(ValueList.normal(ATTR, value.value()), List.of())) {
-            byte[] elsewhere = binds && !value.present() ? urls.writtenBack(other) : other.stored();
-            for (byte[] form : List.of(other.stored(), elsewhere)) {
-              if (settled.add(ByteBuffer.wrap(form))) {
-                bound.add(new Edit.Value(ATTR.name(), form, false));
-              }
-            }
-          }
-        }
-        default -> bound.add(edit);
-      }
+    List<Edit> bound = super.bind(edits);
+    if (binds) {
+      bound.addAll(keyRemovals(edits));
     }
     return bound;
+  }
+
+  @Override
+  byte[] replaced(byte[] value) throws Refusal {
+    return stored(value);
+  }
+
+  /** An edit of a URL ends its other forms. */
+  @Override
+  List<Edit.Value> forms(Edit.Value edit) throws Refusal {
+    List<Edit.Value> forms = new ArrayList<>();
+    forms.add(new Edit.Value(ATTR.name(), stored(edit.value()), edit.present()));
+    shownAs(edit.value()).forEach(it -> forms.add(new Edit.Value(ATTR.name(), it.stored(), false)));
+    return forms;
+  }
+
+  /** See {@link UrlRemovals}. A key stays if it is also that of a URL which stays. */
+  private List<Edit> keyRemovals(List<Edit> edits) {
+    Map<ByteBuffer, byte[]> removed = new LinkedHashMap<>();
+    List<byte[]> staying = new ArrayList<>();
+    Map<ByteBuffer, List<Referent>> untouched = new HashMap<>(held);
+    for (Edit edit : edits) {
+      if (edit instanceof Edit.Value url) {
+        untouched.remove(ValueList.normal(ATTR, url.value()));
+        if (url.present()) {
+          staying.add(urls.bind(url.value()));
+        } else {
+          keysToRemove(url.value()).forEach(key -> removed.put(ByteBuffer.wrap(key), key));
+        }
+      }
+    }
+    if (removed.isEmpty()) {
+      return List.of();
+    }
+    untouched.values().stream()
+        .flatMap(List::stream)
+        .forEach(url -> staying.addAll(List.of(url.stored(), urls.bind(url.shown()))));
+    staying.stream()
+        .flatMap(form -> UrlRemovals.keysOf(form, schema))
+        .forEach(key -> removed.remove(ByteBuffer.wrap(key)));
+    return removed.values().stream()
+        .<Edit>map(key -> new Edit.Value(ATTR.name(), key, false))
+        .toList();
+  }
+
+  /** Not that of a held form's text, whose names may have passed to other entries. */
+  private Stream<byte[]> keysToRemove(byte[] url) {
+    return Stream.concat(
+        UrlRemovals.keysOf(urls.bind(url), schema),
+        shownAs(url).stream()
+            .flatMap(form -> Stream.ofNullable(UrlRemovals.keyOfNames(form.stored(), schema))));
+  }
+
+  private List<Referent> shownAs(byte[] url) {
+    return held.getOrDefault(ValueList.normal(ATTR, url), List.of());
   }
 
   private byte[] stored(byte[] url) throws Refusal {

@@ -195,6 +195,17 @@ class ReferenceUndoTest extends UndoFixture {
   }
 
   @Test
+  void aDeletedUrlReturnsOnceAndAsItWasSpelled() {
+    String group = "cn=all,o=h";
+    String url = "ldap:///OU=lab,o=h??one";
+    as(admin, "dn: " + group + "|objectClass: groupOfURLs|memberURL: " + url);
+    as(job, edit(group, "delete", "memberURL", url));
+    assertThat(undo()).hasSize(1);
+    assertThat(east.values(group, "memberURL")).containsExactly(url);
+    assertThat(undo()).isEmpty();
+  }
+
+  @Test
   void aUrlReturnsWithTheNameOfItsBase() {
     String group = "cn=all,o=h";
     String url = "ldap:///ou=lab,o=h??one";
