@@ -1,6 +1,5 @@
 package dev.ratchet.readonly.follower;
 
-import static dev.ratchet.readonly.follower.BareCopies.values;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Directory;
@@ -32,7 +31,8 @@ final class CopyLayersTest {
       RunId run = new RunId(1, 1);
       StoreSettings settings = StoreSettings.forMemory(0);
       try (Directory seed = Directory.open(Copy.entriesOf(folder), settings)) {
-        Op edit = new Op.Modify(EntryId.BASE, List.of(new Edit.Replace("l", values("here"))));
+        Op edit =
+            new Op.Modify(EntryId.BASE, List.of(new Edit.Replace("l", BareCopies.values("here"))));
         seed.apply(
                 1,
                 List.of(

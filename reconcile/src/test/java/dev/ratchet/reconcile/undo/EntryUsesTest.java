@@ -90,7 +90,7 @@ class EntryUsesTest extends UndoFixture {
       assertThat(usesOf(number)).isEmpty();
     }
     assertThat(historyReads).isOne();
-    assertThat(recordReads() - before).isBetween((long) accounts, accounts * accounts / 2L);
+    assertThat(recordReads() - before).isBetween((long) accounts, (long) accounts * accounts / 2);
   }
 
   @Test
