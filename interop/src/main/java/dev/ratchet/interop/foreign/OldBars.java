@@ -172,9 +172,9 @@ public record OldBars(OldEntry entry, OldPolicies policies, AccountState state) 
         "its policy's pwdMaxAge");
     state.lockIf(
         locks
-            && policies.enforcesIdleLimit(policy)
             && state.outlasted(
-                Math.max(changed, entry.time("pwdLastSuccess")), policy.number("pwdMaxIdle")),
+                Math.max(changed, entry.time("pwdLastSuccess")), policy.number("pwdMaxIdle"))
+            && policies.barsIdleAccount(policy),
         "its policy's pwdMaxIdle");
   }
 

@@ -85,7 +85,10 @@ public final class OldPolicies {
 
   private final Map<Kind, Map<Dn, OldEntry>> byKind = new EnumMap<>(Kind.class);
   private final DomainGroups groups = new DomainGroups();
-  private boolean recordsSignIns;
+  private volatile boolean recordsSignIns;
+
+  /** Whether an account past its idle limit was admitted, since no sign-in was known yet. */
+  private boolean sparedIdleAccount;
 
   /** The fine-grained policies, by each account or group that they name. */
   private final Map<Dn, List<OldEntry>> applied = new HashMap<>();
@@ -149,10 +152,7 @@ public final class OldPolicies {
 
   /** Whether the entry may decide about accounts, and was not offered. */
   public boolean lacks(OldEntry entry) {
-    if (!recordsSignIns
-        && entry.has(LAST_SUCCESS)
-        && all(Kind.PASSWORD).values().stream()
-            .anyMatch(policy -> policy.isFromOpenLdap() && OldBars.sets(policy, "pwdMaxIdle"))) {
+    if (isUnforeseenSignIn(entry)) {
       return true;
     }
     return kindOf(entry) instanceof Kind kind
@@ -163,8 +163,32 @@ public final class OldPolicies {
             && leadsToPolicy(entry);
   }
 
-  boolean enforcesIdleLimit(OldEntry policy) {
-    return recordsSignIns || !policy.isFromOpenLdap();
+  private boolean isUnforeseenSignIn(OldEntry entry) {
+    return !recordsSignIns
+        && entry.has(LAST_SUCCESS)
+        && all(Kind.PASSWORD).values().stream()
+            .anyMatch(policy -> policy.isFromOpenLdap() && OldBars.sets(policy, "pwdMaxIdle"));
+  }
+
+  /**
+   * Learns from the entry that sign-ins were recorded. False if an account has been admitted that
+   * this would have barred. Any thread.
+   */
+  public boolean takeSignIn(OldEntry entry) {
+    if (!isUnforeseenSignIn(entry)) {
+      return true;
+    }
+    synchronized (this) {
+      recordsSignIns = !sparedIdleAccount;
+      return recordsSignIns;
+    }
+  }
+
+  /** For an account that is past the policy's idle limit. Any thread. */
+  synchronized boolean barsIdleAccount(OldEntry policy) {
+    boolean bars = recordsSignIns || !policy.isFromOpenLdap();
+    sparedIdleAccount |= !bars;
+    return bars;
   }
 
   private boolean leadsToPolicy(OldEntry group) {

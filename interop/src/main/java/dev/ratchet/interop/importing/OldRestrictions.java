@@ -123,7 +123,11 @@ final class OldRestrictions {
     if (entry.isTrue("isDeleted") || entry.isTrue("isRecycled")) {
       return false;
     }
-    if (policies.lacks(entry)) {
+    if (!policies.takeSignIn(entry)) {
+      throw new ImportPass.WrongLayout(
+          entry.line(),
+          "this first pwdLastSuccess shows that pwdMaxIdle bars accounts which a pipe cannot give again; import from a file");
+    } else if (policies.lacks(entry)) {
       throw new ImportPass.WrongLayout(
           entry.line(),
           "this policy or role may bar accounts that came before it, which a pipe cannot give again; import from a file");

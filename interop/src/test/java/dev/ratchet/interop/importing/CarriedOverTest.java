@@ -91,6 +91,19 @@ class CarriedOverTest {
         .anyMatch(line -> line.startsWith("pwdAccountLockedTime"));
   }
 
+  /** A pipe is refused wherever a file is read twice. */
+  @Test
+  void aLateFirstSignInNeedsNoSecondPassIfNoAccountWasIdle() throws IOException {
+    imports.of(
+        BASE
+            + "dn: cn=default,dc=x|objectClass: pwdPolicy|pwdAttribute: userPassword|pwdLockout: TRUE|pwdMaxIdle: 60|entryCSN: 1|structuralObjectClass: device||"
+                .replace('|', '\n')
+            + Imports.devices(10_000)
+            + "dn: uid=b,dc=x\nobjectClass: account\npwdLastSuccess: 29990101000000Z\n");
+
+    assertThat(imports.report).noneMatch(line -> line.contains("looking for them"));
+  }
+
   @Test
   void aFineGrainedPolicyComesBeforeTheDomains() throws IOException {
     String user = ",dc=x|objectClass: user|userAccountControl: 512|pwdLastSet: 132000000000000000";
