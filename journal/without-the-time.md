@@ -12,6 +12,7 @@ When all servers in reach have restarted and their clocks disagree, none knows [
 
 The store waits until the time is known, or the gate has its answers and so has heard its site's clocks. The time is the first question on each link, so a usual start waits for one link.
 A server that starts alone replays its journal only once it meets another, or an operator opens it.
+The store also stops waiting when a peer asks for layers, since [that peer may be the answer that the gate lacks](bugs/two-servers-without-the-time-wait-for-a-mount.md).
 
 A server could also take its own clock alone for most of its site's, if another site answered before a linked mate did. That now takes two clocks.
 

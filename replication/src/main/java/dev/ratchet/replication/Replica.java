@@ -425,7 +425,11 @@ public final class Replica {
     outbox.send();
     if (self.ending() == null) {
       // The store dates what it applies. A gate that has its answers has heard its site's clocks.
-      if (self.clock().isKnown() || gate.hasAnswers() || applier.watchesTail()) {
+      // A peer that asks for layers has told its clock, and may have no answer until it gets them.
+      if (self.clock().isKnown()
+          || gate.hasAnswers()
+          || applier.watchesTail()
+          || planner.wasAskedForLayers()) {
         applier.dispatch(log.durableUsn(), gate.expectedUsn(), streams.tail());
       }
       sequencer.answer();

@@ -99,6 +99,30 @@ class LayerHistoriesTest {
     assertThat(story.notices("E", Notice.FETCHING)).isOne();
   }
 
+  /** Each needs the other's answer, and B can give none before it has what A had mounted. */
+  @Test
+  void aServerWithoutTheTimeSuppliesAMountThatItsStoreHadYetToKeep() {
+    Story story = Story.of(2, SMALL_BACKLOGS);
+    DiskImage oldA = story.snapshot("A");
+    DiskImage oldB = story.snapshot("B");
+    List<Fact> writes = Stream.generate(() -> story.save("B")).limit(20).toList();
+    story.server("A").holdBackFlushes();
+    story.revert("A", oldA);
+    story.until(story.server("A")::serving);
+    assertThat(story.notices("A", Notice.MOUNTED)).isPositive();
+    story.seconds(1);
+
+    story.server("A").losePower();
+    story.server("B").setClockError(60_000);
+    story.revert("B", oldB);
+    story.server("A").start();
+    story.until(() -> story.server("A").serving() && story.server("B").serving());
+    assertThat(story.status("A").knowsTime()).isFalse();
+    assertThat(writes).allMatch(write -> story.shows("A", write) && story.shows("B", write));
+    story.server("B").setClockError(0);
+    story.settle();
+  }
+
   /** Two of the three voters that agreed to C's trim forget that, and one of them shows no sign. */
   @Test
   void twoSidesThatHaveBothTrimmedConverge() {

@@ -4,6 +4,8 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.model.Write.Outcome;
+import dev.ratchet.replication.port.Notice;
+import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
@@ -24,6 +26,33 @@ class LostMatesHistoriesTest {
     assertThat(story.witnesses("D")).isEqualTo("CE");
     List.of(story.server("C"), story.server("E")).forEach(frozen ? Machine::pause : Machine::crash);
     assertThat(story.timeToSave("A")).isLessThan(mostMillis * MILLISECOND);
+    story.settle();
+  }
+
+  /** A is the first member. It never hears the server, which has a quorum only as a member. */
+  @ParameterizedTest
+  @CsvSource({"3,AB BC,C,ABC", "6,ABCDE CDEF,F,ABCDEF"})
+  void aDroppedServerThatTheFirstMemberCannotHearBecomesAMemberAgain(
+      int servers, String network, String dropped, String everyone) {
+    Story story = Story.of(servers);
+    story.seconds(5);
+    story.network(network);
+    story.server(dropped).crash();
+    story.seconds(5);
+    assertThat(story.members("A")).doesNotContain(dropped);
+    Fact write = story.save("A");
+
+    story.server(dropped).start();
+    story.seconds(10);
+    assertThat(story.members("A")).isEqualTo(everyone);
+    assertThat(story.read(dropped).succeeded()).isTrue();
+    assertThat(story.shows(dropped, write)).isTrue();
+    assertThat(story.shows("A", story.save(dropped))).isTrue();
+    assertThat(story.shows(dropped, story.save("A"))).isTrue();
+
+    long settlements = story.notices("A", Notice.SITE_WHOLE);
+    story.seconds(10);
+    assertThat(story.notices("A", Notice.SITE_WHOLE)).isEqualTo(settlements);
     story.settle();
   }
 

@@ -106,6 +106,12 @@ public final class CatchUpPlanner {
     }
   }
 
+  /** Only the store can offer what an earlier run mounted, and only once it has applied that. */
+  public boolean wasAskedForLayers() {
+    // Safety rule: mounts-stay-on-offer.
+    return supply.wasAsked();
+  }
+
   public boolean fetchesLayers() {
     return fetch.isUnderWay();
   }

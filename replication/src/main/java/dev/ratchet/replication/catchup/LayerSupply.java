@@ -165,6 +165,10 @@ final class LayerSupply {
     return "";
   }
 
+  boolean wasAsked() {
+    return lastTicket > 0;
+  }
+
   boolean isIdle() {
     return loans.isEmpty();
   }

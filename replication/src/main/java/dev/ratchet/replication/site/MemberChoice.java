@@ -41,7 +41,8 @@ final class MemberChoice {
     for (ServerEntry entry : roster.active()) {
       String address = entry.address();
       if (entry.site().equals(self.settings().site())
-          && (isPresent(address) || (isMember(entry) && !isSilent(address, urgent)))) {
+          && (isPresent(address)
+              || (isMember(entry) ? !isSilent(address, urgent) : isOnItsWayIn(address)))) {
         fit.add(entry);
       }
     }
@@ -67,9 +68,21 @@ final class MemberChoice {
   private boolean isSilent(String member, boolean urgent) {
     return mates.unheard().contains(member)
         && (urgent || peers.liveness().absentMillis(member) >= self.timing().drop())
-        && mates.linked().stream()
-            .allMatch(
-                mate -> !mates.isPresent(mate.address()) || mate.role.unheard().contains(member));
+        && !isHeardByAMate(member);
+  }
+
+  /**
+   * Whether an open proposal adds a server that another hears. A server that this one cannot hear
+   * has to propose itself, and would never get in if the list that overrules it left it out.
+   */
+  private boolean isOnItsWayIn(String address) {
+    return lists.everyone().contains(address) && isHeardByAMate(address);
+  }
+
+  private boolean isHeardByAMate(String address) {
+    return mates.linked().stream()
+        .anyMatch(
+            mate -> mates.isPresent(mate.address()) && !mate.role.unheard().contains(address));
   }
 
   private boolean isPresent(String address) {
