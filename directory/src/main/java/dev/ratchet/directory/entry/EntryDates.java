@@ -15,13 +15,13 @@ import java.util.function.ToLongFunction;
  */
 record EntryDates(Entry entry, PublishedState published, SyncFloor floor) {
   long usnChanged() {
-    long moved = movedWithUnit(Row::usn, floor.groupsUsn());
+    long moved = movedWithUnit(Row::usn, floor.groupsUsn(), floor.orphansUsn());
     return Math.max(
         floor.usnChanged(entry.row(), refers(), lost()), moved == 0 ? 0 : floor.clientUsn(moved));
   }
 
   long arrivedSeconds() {
-    long moved = movedWithUnit(Row::arrivedSeconds, floor.groupsSeconds());
+    long moved = movedWithUnit(Row::arrivedSeconds, floor.groupsSeconds(), floor.orphansSeconds());
     return Math.max(
         floor.arrivedSeconds(entry.row(), refers(), lost()),
         moved == 0 ? 0 : Math.max(moved, floor.seededSeconds()));
@@ -29,9 +29,10 @@ record EntryDates(Entry entry, PublishedState published, SyncFloor floor) {
 
   /**
    * A batch that moves too many entries to date each raises the groups' floor. So such a move is no
-   * later than that floor, or than the last change of the renamed entry above this one. 0 for none.
+   * later than that floor, or than the last change of the renamed entry above this one, or than the
+   * orphans' floor if an orphan is above it. 0 for none.
    */
-  private long movedWithUnit(ToLongFunction<Row> date, long ofFloor) {
+  private long movedWithUnit(ToLongFunction<Row> date, long ofGroups, long ofOrphans) {
     long own = entry.row().usn();
     long latest = 0;
     for (Place at = entry.place().parent();
@@ -42,8 +43,11 @@ record EntryDates(Entry entry, PublishedState published, SyncFloor floor) {
           && (at.conflicted() || FormerNames.wasEverRenamed(above.state()))) {
         latest = Math.max(latest, date.applyAsLong(above));
       }
+      if (at.parent().id() == EntryId.LOST_AND_FOUND && floor.orphansUsn() > own) {
+        latest = Math.max(latest, ofOrphans);
+      }
     }
-    return Math.min(latest, ofFloor);
+    return Math.min(latest, ofGroups);
   }
 
   private boolean lost() {

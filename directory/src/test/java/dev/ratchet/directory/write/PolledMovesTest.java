@@ -30,10 +30,7 @@ class PolledMovesTest {
         store.save("dn: uid=p" + i + ",ou=ward,o=h|objectClass: account");
       }
       store.passInStore(Duration.ofDays(3650));
-      List<String> terms =
-          List.of(
-              "uSNChanged>=" + (store.directory.appliedUsn() + 1),
-              "modifyTimestamp>=" + Times.text(1000 * store.directory.published().nowSeconds()));
+      List<String> terms = pollsFromNowOn(store);
       store.save(WritableStore.rename("ou=ward,o=h", "ou=ward", "ou=icu,o=h"));
       for (String term : terms) {
         assertThat(found(store, store.entry("ou=icu,o=h"), term)).as(term).isEqualTo(people + 1);
@@ -64,6 +61,36 @@ class PolledMovesTest {
       }
       fail("neither unit has lost its name");
     }
+  }
+
+  @Test
+  void andThoseBelowAUnitThatHasLostItsParent(@TempDir Path one, @TempDir Path other)
+      throws Exception {
+    try (WritableStore east = new WritableStore(one);
+        WritableStore west = new WritableStore(other, 2, east)) {
+      east.save(WritableStore.unit("ou=wing,o=h"));
+      west.core.pull(east.core);
+      west.save("dn: ou=wing,o=h|changetype: delete");
+      east.save(WritableStore.unit("ou=ward,ou=wing,o=h"));
+      for (int i = 0; i < 1100; i++) {
+        east.save("dn: uid=p" + i + ",ou=ward,ou=wing,o=h|objectClass: account");
+      }
+      east.passInStore(Duration.ofDays(3650));
+      List<String> terms = pollsFromNowOn(east);
+      east.core.pull(west.core);
+      Entry ward = east.entry("ou=ward,cn=LostAndFound,o=h");
+      for (String term : terms) {
+        assertThat(found(east, ward, term)).as(term).isEqualTo(1100);
+      }
+      String next = "uSNChanged>=" + (east.directory.appliedUsn() + 1);
+      assertThat(found(east, ward, next)).isZero();
+    }
+  }
+
+  private static List<String> pollsFromNowOn(WritableStore store) {
+    return List.of(
+        "uSNChanged>=" + (store.directory.appliedUsn() + 1),
+        "modifyTimestamp>=" + Times.text(1000 * store.directory.published().nowSeconds()));
   }
 
   private static int found(WritableStore store, Entry base, String term) throws Exception {
