@@ -6,6 +6,6 @@
 
 **Cause.** It took the time in each answer for the present time, however long the answer had waited.
 
-**Fix.** It adds the wait. The best earlier answer says how far the source's monotonic clock leads its own, which gives a lower bound, so the time is never set ahead. A pause that its own clock misses is not made up for.
+**Fix.** It adds the wait. The best earlier answer says how far the source's monotonic clock leads its own, which gives a lower bound. [An upper bound](slow-answer-turns-a-read-only-servers-time-back.md) came later. A pause that its own clock misses is not made up for.
 
 **Test.** `PullerTest` and `SourceClockTest.anAnswerThatHasWaitedDoesNotTurnTheTimeBack`. We ran the steps above on real servers too.

@@ -1,7 +1,6 @@
 package dev.ratchet.readonly.follower;
 
 import dev.ratchet.disk.ReadOnlyDirectory;
-import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.readonly.link.Permit;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether clients may read a copy. One that may have been reverted or cloned must first catch up
@@ -19,6 +19,8 @@ import java.util.function.Supplier;
  */
 final class FollowerGate {
   private static final String FILE = "gate";
+
+  private record Saved(byte[] token, String place, long caughtUpMillis, long leadMillis) {}
 
   private final Path copy;
   private final String address;
@@ -33,6 +35,7 @@ final class FollowerGate {
 
   /**
    * @param continues whether no revert lies between a stored generation token and {@code token}
+   * @param clock already given to {@link #resume}
    */
   FollowerGate(
       Path copy,
@@ -50,14 +53,25 @@ final class FollowerGate {
     this.copy = copy;
     this.address = address;
     place = placeOf(copy);
-    if (ReadOnlyDirectory.load(copy.resolve(FILE)).orElse(null) instanceof ByteReader in) {
-      boolean same = continues.test(in.bytes());
-      same &= in.text().equals(place);
-      caughtUpMillis = in.varLong();
-      clock.resume(in.signedVarLong());
+    if (load(copy) instanceof Saved saved) {
+      boolean same = continues.test(saved.token) && saved.place.equals(place);
+      caughtUpMillis = saved.caughtUpMillis;
       // A clock that is set back further could make an old copy look fresh.
       suspect = !same || clock.millis() < caughtUpMillis - Permit.CLOCK_SLACK.toMillis();
     }
+  }
+
+  /** Comes before the copy is opened, since that dates what it holds. */
+  static void resume(SourceClock clock, Path copy) throws IOException {
+    if (load(copy) instanceof Saved saved) {
+      clock.resume(saved.leadMillis);
+    }
+  }
+
+  private static @Nullable Saved load(Path copy) throws IOException {
+    return ReadOnlyDirectory.load(copy.resolve(FILE))
+        .map(in -> new Saved(in.bytes(), in.text(), in.varLong(), in.signedVarLong()))
+        .orElse(null);
   }
 
   /** No tool can give a copy its original's inode and ctime. */

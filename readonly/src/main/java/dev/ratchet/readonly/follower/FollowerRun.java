@@ -89,6 +89,7 @@ final class FollowerRun implements Following.Host {
       if (folder == null) {
         return follow(null);
       }
+      FollowerGate.resume(clock, folder.path());
       try (Copy copy = Copy.open(folder, server.setup().store().withClock(clock))) {
         return serve(copy);
       }

@@ -125,7 +125,11 @@ final class Puller {
       uplink.set(
           new Uplink.Current(
               source.link(), source.address(), source.format(), leadNanos, /* polled= */ true));
-      clock.set(news.timeMillis(), news.nanos() - leadNanos);
+      if (news.timeIsGuessed()) {
+        clock.guessed(news.timeMillis());
+      } else {
+        clock.set(news.timeMillis(), askedNanos, news.nanos() - leadNanos);
+      }
       // First, so that a crash leaves no password that the copy shows to be withdrawn.
       vault.take(news.passwords(), !begun);
       show(news);

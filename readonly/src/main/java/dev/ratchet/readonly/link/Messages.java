@@ -166,6 +166,7 @@ public final class Messages {
    * @param timeMillis the cluster's time
    * @param nanos the source's monotonic clock
    * @param purgeHorizon the source's, for a copy that has these changes; or 0, as before format 5
+   * @param timeIsGuessed the source lacks the cluster's time, which it does not say before format 5
    */
   public record News(
       SessionToken end,
@@ -175,7 +176,8 @@ public final class Messages {
       boolean more,
       long timeMillis,
       long nanos,
-      long purgeHorizon) {
+      long purgeHorizon,
+      boolean timeIsGuessed) {
     public static News read(ByteReader in) {
       return new News(
           token(in),
@@ -185,7 +187,8 @@ public final class Messages {
           in.flag(),
           in.varLong(),
           in.fixed64(),
-          in.hasMore() ? in.varLong() : 0);
+          in.hasMore() ? in.varLong() : 0,
+          in.hasMore() && in.flag());
     }
 
     public byte[] encode() {
@@ -193,7 +196,10 @@ public final class Messages {
       ChangeCodec.write(changes, out);
       out.texts(blanked).list(passwords, HeldPassword::write);
       out.flag(more).varLong(timeMillis).fixed64(nanos);
-      return (purgeHorizon > 0 ? out.varLong(purgeHorizon) : out).toArray();
+      if (purgeHorizon > 0 || timeIsGuessed) {
+        out.varLong(purgeHorizon).flag(timeIsGuessed);
+      }
+      return out.toArray();
     }
   }
 

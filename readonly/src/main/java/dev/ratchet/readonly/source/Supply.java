@@ -99,6 +99,7 @@ final class Supply {
       weight += RedactedJournal.weight(stretch.changes());
       usn = stretch.lastUsn();
     }
+    boolean knowsTime = run.handle().knowsTime();
     return new Messages.News(
         run.handle().sessionToken(usn),
         news.stream().map(Redacted::change).toList(),
@@ -107,7 +108,8 @@ final class Supply {
         usn < untilUsn,
         run.handle().timeMillis(),
         System.nanoTime(),
-        format >= Format.FIFTH ? purgeHorizonAt(usn) : 0);
+        format >= Format.FIFTH ? purgeHorizonAt(usn) : 0,
+        format >= Format.FIFTH && !knowsTime);
   }
 
   /** It rests on the undeletes that had arrived here, so the follower must have those first. */

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -13,15 +16,7 @@ final class FollowerGateTest {
   @Test
   void itIsOpenOnlyWhileThePermitHolds(@TempDir Path copy) throws IOException {
     AtomicBoolean permitted = new AtomicBoolean();
-    FollowerGate gate =
-        new FollowerGate(
-            copy,
-            "clinic:7389",
-            new byte[1],
-            _ -> true,
-            new SourceClock(),
-            () -> Duration.ofDays(3),
-            permitted::get);
+    FollowerGate gate = gate(copy, new SourceClock(), permitted::get);
     gate.caughtUp();
     gate.passUnlessSuspect();
     assertThat(gate.hasPassed()).isFalse();
@@ -33,5 +28,28 @@ final class FollowerGateTest {
 
     permitted.set(false);
     assertThat(gate.hasExpired()).isTrue();
+  }
+
+  @Test
+  void theClockOfANewCopyIsResumedBeforeThatHasAGate(@TempDir Path copy, @TempDir Path next)
+      throws IOException {
+    InstantSource slow = InstantSource.fixed(Instant.EPOCH);
+    long told = Duration.ofDays(10).toMillis();
+    SourceClock clock = new SourceClock(slow);
+    FollowerGate gate = gate(copy, clock, () -> true);
+    SourceClockTest.tell(clock, told);
+    gate.caughtUp();
+    gate.handOverTo(next);
+
+    SourceClock resumed = new SourceClock(slow);
+    FollowerGate.resume(resumed, next);
+    assertThat(resumed.millis()).isGreaterThanOrEqualTo(told);
+    assertThat(gate(next, resumed, () -> true).isSuspect()).isFalse();
+  }
+
+  private static FollowerGate gate(Path copy, SourceClock clock, BooleanSupplier permitted)
+      throws IOException {
+    return new FollowerGate(
+        copy, "clinic:7389", new byte[1], _ -> true, clock, () -> Duration.ofDays(3), permitted);
   }
 }

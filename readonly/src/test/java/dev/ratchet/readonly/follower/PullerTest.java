@@ -21,10 +21,13 @@ import dev.ratchet.transfer.storage.StagingRoom;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class PullerTest {
   private static final SessionToken START = new SessionToken(new RunId(1, 1), 0, 0);
@@ -33,25 +36,31 @@ final class PullerTest {
   private static final long LEAD_NANOS = Duration.ofDays(1).toNanos();
 
   private final long beganNanos = System.nanoTime();
-  private final SourceClock clock = new SourceClock();
+  private final SourceClock clock =
+      new SourceClock(InstantSource.fixed(Instant.EPOCH.minus(Duration.ofDays(1))));
   private volatile long delayMillis;
+  private volatile boolean guesses;
 
   /** The first poll's round trip bounds the error, however slow the machine is. */
-  @Test
-  void aLateAnswerSetsTheTimeNeitherBackNorAhead(@TempDir Path place) throws Exception {
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "false,true"})
+  void aLateAnswerOrAGuessSetsTheTimeNeitherBackNorAhead(
+      boolean onANewLink, boolean guessed, @TempDir Path place) throws Exception {
     try (ReadOnlyDirectory data = new ReadOnlyDirectory(place);
         Folder folder = data.stage();
         Copy copy = emptyCopy(folder);
         LinkedEnds ends = new LinkedEnds(this::answer)) {
       Messages.Comparison level = new Messages.Comparison(START, List.of(), 0);
-      Puller.Pull pull =
-          puller(copy, data).new Pull(new Contact(ends.toSource, "", "", Format.NEWEST, level), 0);
+      Puller puller = puller(copy, data);
+      Contact source = new Contact(ends.toSource, "", "", Format.NEWEST, level);
+      Puller.Pull pull = puller.new Pull(source, 0);
       long asked = clusterMillis();
       pull.next(PullerTest::poll);
       long errorMillis = clusterMillis() - asked + 10;
 
       delayMillis = errorMillis + 200;
-      pull.next(PullerTest::poll);
+      guesses = guessed;
+      (onANewLink ? puller.new Pull(source, 0) : pull).next(PullerTest::poll);
 
       long before = clusterMillis();
       long shown = clock.millis();
@@ -73,7 +82,8 @@ final class PullerTest {
     while (clusterMillis() < millis + delayMillis) {
       LockSupport.parkNanos(MILLISECONDS.toNanos(10));
     }
-    return new Messages.News(START, List.of(), List.of(), List.of(), false, millis, nanos, 0)
+    long told = guesses ? millis + Duration.ofDays(1).toMillis() : millis;
+    return new Messages.News(START, List.of(), List.of(), List.of(), false, told, nanos, 0, guesses)
         .encode();
   }
 

@@ -4,35 +4,75 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SourceClockTest {
+  private static final long DAY = Duration.ofDays(1).toMillis();
+
   @Test
   void aSlowClockThatIsPutRightCountsUntilASourceHasToldTheTime() {
-    long day = Duration.ofDays(1).toMillis();
     AtomicLong wall = new AtomicLong();
     SourceClock clock = new SourceClock(() -> Instant.ofEpochMilli(wall.get()));
     clock.resume(5);
-    wall.set(day);
-    assertThat(clock.millis()).isEqualTo(day + 5);
+    wall.set(DAY);
+    assertThat(clock.millis()).isEqualTo(DAY + 5);
   }
 
   @Test
   void aJumpOfTheMachinesClockCountsOnlyTowardsTheOfflineLimit() {
-    long day = Duration.ofDays(1).toMillis();
     AtomicLong wall = new AtomicLong();
     SourceClock clock = new SourceClock(() -> Instant.ofEpochMilli(wall.get()));
-    clock.set(0, System.nanoTime());
-    wall.set(day);
-    assertThat(clock.millis()).isLessThan(day / 2);
-    assertThat(clock.latestMillis()).isEqualTo(day);
+    tell(clock, 0);
+    wall.set(DAY);
+    assertThat(clock.millis()).isLessThan(DAY / 2);
+    assertThat(clock.latestMillis()).isBetween(DAY, DAY + clock.millis());
   }
 
   @Test
   void anAnswerThatHasWaitedDoesNotTurnTheTimeBack() {
-    SourceClock clock = new SourceClock();
-    clock.set(1000, System.nanoTime() - Duration.ofHours(1).toNanos());
+    SourceClock clock = startedOnDay(0);
+    long then = System.nanoTime() - Duration.ofHours(1).toNanos();
+    clock.set(1000, then, then);
     assertThat(clock.millis()).isGreaterThanOrEqualTo(1000 + Duration.ofHours(1).toMillis());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8,3,10", "10,0,10", "12,3,12", "4,3,7"})
+  void anAnswerOfUnknownAgeMovesTheTimeOnlyIntoItsBounds(long toldDay, long mostDays, long day) {
+    SourceClock clock = startedOnDay(10);
+    long now = System.nanoTime();
+    clock.set(toldDay * DAY, now - Duration.ofDays(mostDays).toNanos(), now);
+    assertThat(clock.millis() / DAY).isEqualTo(day);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8, 12})
+  void aGuessDoesNotMoveATimeThatWasTold(long guessedDay) {
+    SourceClock clock = startedOnDay(10);
+    tell(clock, 10 * DAY);
+    clock.guessed(guessedDay * DAY);
+    assertThat(clock.millis() / DAY).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8,10", "12,12"})
+  void beforeThatTheLaterOfTwoGuessesCounts(long guessedDay, long day) {
+    SourceClock clock = startedOnDay(10);
+    clock.guessed(guessedDay * DAY);
+    assertThat(clock.millis() / DAY).isEqualTo(day);
+  }
+
+  static void tell(SourceClock clock, long millis) {
+    long now = System.nanoTime();
+    clock.set(millis, now, now);
+  }
+
+  private static SourceClock startedOnDay(long day) {
+    return new SourceClock(InstantSource.fixed(Instant.ofEpochMilli(day * DAY)));
   }
 }
