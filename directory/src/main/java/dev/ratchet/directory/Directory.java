@@ -55,6 +55,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -333,6 +334,11 @@ public final class Directory implements AutoCloseable {
 
   /** Up to {@code max} of the entries in the base that have a value. */
   public long[] holding(AttributeType type, byte[] value, int max) {
+    return holding(type, value, max, _ -> true);
+  }
+
+  /** The same, of those that count. */
+  public long[] holding(AttributeType type, byte[] value, int max, Predicate<Entry> counts) {
     Ids ids = new Ids();
     if (get(EntryId.BASE) instanceof Entry base) {
       Cursor cursor =
@@ -342,7 +348,7 @@ public final class Directory implements AutoCloseable {
               new Filter.Equal(type.attr(), value, type.prepare(value), null),
               Access.ALL);
       while (!cursor.done() && ids.size() < max) {
-        if (cursor.next() instanceof Entry entry) {
+        if (cursor.next() instanceof Entry entry && counts.test(entry)) {
           ids.add(entry.id());
         }
       }

@@ -118,6 +118,26 @@ class OwnerRouteTest extends OneClinic {
   }
 
   @Test
+  void aGroupMayShareItsNameWithAnAccountOrAGroupUnlessOneStoresIt() throws Exception {
+    admin.add("dn: uid=bob," + BASE, "objectClass: account");
+    String group = addGroup("bob");
+    admin.add("dn: ou=ward," + BASE, "objectClass: organizationalUnit");
+    admin.add("dn: cn=bob,ou=ward," + BASE, "objectClass: groupOfNames", "member: " + user(0));
+    admin.delete("uid=bob," + BASE);
+
+    taken(() ->
+        admin.add(
+            "dn: uid=robert," + BASE,
+            "objectClass: account",
+            "objectClass: extensibleObject",
+            "sAMAccountName: bob"));
+    admin.add("dn: uid=bob,ou=ward," + BASE, "objectClass: account");
+    taken(() -> admin.add("dn: uid=bob," + BASE, "objectClass: account"));
+    assertThat(admin.getEntry(group, "sAMAccountName").getAttributeValue("sAMAccountName"))
+        .isEqualTo("bob");
+  }
+
+  @Test
   void aSignInNameIsTakenWhicheverAttributeItComesFrom() throws Exception {
     admin.modify(
         user(8),

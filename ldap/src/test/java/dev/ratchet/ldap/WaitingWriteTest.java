@@ -1,5 +1,6 @@
 package dev.ratchet.ldap;
 
+import static dev.ratchet.ldap.Clinic.BASE;
 import static dev.ratchet.ldap.Clinic.user;
 import static dev.ratchet.ldap.RawClient.replace;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write keeps its date and its order, wherever it waits. */
@@ -89,7 +91,7 @@ class WaitingWriteTest extends OneClinic {
   @ParameterizedTest
   @ValueSource(strings = {"member", "memberUid", "sshPublicKey"})
   void norAnAddToASetThatWasReplacedSince(String attribute) throws Exception {
-    String dn = "cn=" + attribute + "," + Clinic.BASE;
+    String dn = "cn=" + attribute + "," + BASE;
     admin.add(
         "dn: " + dn,
         "objectClass: groupOfNames",
@@ -121,6 +123,46 @@ class WaitingWriteTest extends OneClinic {
       first.join().runHere();
 
       assertThat(job.resultCodes(requests.size())).containsOnly(0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "sAMAccountName, uid, a",
+    "sAMAccountName, sAMAccountName, a",
+    "userPrincipalName, uid, a",
+    "userPrincipalName, userPrincipalName, a@clinic.example"
+  })
+  void aSignInNameThatComesFromUidIsFreedBeforeItIsGiven(
+      String view, String attribute, String value) throws Exception {
+    owner.route = OwnerRequest::runHere;
+    String rule = "cn=names,cn=config";
+    admin.add("dn: " + rule, "objectClass: ratchetUniqueRule", "ratchetAttribute: " + view);
+    List<String> hosts = List.of("host=a," + BASE, "host=b," + BASE, "host=c," + BASE);
+    for (String dn : hosts) {
+      admin.add(
+          "dn: " + dn,
+          "objectClass: account",
+          "objectClass: extensibleObject",
+          "uid: " + dn.charAt(5));
+    }
+    theFirstRequestWaitsForTheOwner();
+    try (RawClient job = clinic.rawAdmin()) {
+      job.send(new LDAPMessage(1, replace(hosts.get(0), "uid", "left")));
+      OwnerRequest held = first.join();
+      job.pipeline(
+          List.of(replace(hosts.get(1), attribute, value), replace(hosts.get(2), "uid", "other")));
+      assertThat(job.read().getMessageID()).isEqualTo(3);
+
+      held.runHere();
+
+      assertThat(job.resultCodes(2)).containsExactly(0, 0);
+    } finally {
+      owner.route = OwnerRequest::runHere;
+      admin.delete(rule);
+      for (String dn : hosts) {
+        admin.delete(dn);
+      }
     }
   }
 

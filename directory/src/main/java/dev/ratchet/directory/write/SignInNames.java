@@ -7,14 +7,17 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Domain;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The views by which an account signs in. A write can change them without naming them. */
 public final class SignInNames {
   private SignInNames() {}
 
-  static boolean isOne(AttributeType type) {
+  public static boolean isOne(AttributeType type) {
     return type.view() == View.ACCOUNT_NAME || type.view() == View.PRINCIPAL_NAME;
   }
 
@@ -27,6 +30,16 @@ public final class SignInNames {
   /** Whether the type has a say in which attribute the names come from. */
   static boolean chooses(AttributeType type) {
     return isOne(type) || type.equals(Types.OBJECT_CLASS);
+  }
+
+  /** The values of the view that an entry with these attributes may take from them. */
+  public static List<byte[]> anyFrom(
+      Map<AttributeType, List<byte[]>> attributes, AttributeType view, Dn base) {
+    return Stream.of(Types.UID, Types.CN)
+        .flatMap(type ->
+            attributes.getOrDefault(type, List.of()).stream()
+                .flatMap(value -> Stream.ofNullable(from(type, value, view, base))))
+        .toList();
   }
 
   /** The value of the view that a value of the type may give, or null. */

@@ -40,10 +40,12 @@ final class UniqueValues {
     }
   }
 
+  private record Lookup(Claim claim, ValueSource source) {}
+
   private final Directory directory;
   private final Set<AttributeType> types;
   private final Set<Claim> claims = new HashSet<>(0);
-  private final Map<Claim, long[]> holders = new HashMap<>(0);
+  private final Map<Lookup, long[]> holders = new HashMap<>(0);
   private final Dn dn;
   private long self = EntryId.NONE;
   private long holder = EntryId.NONE;
@@ -80,25 +82,31 @@ final class UniqueValues {
         forEach(held.attr().name(), held.values(), gives);
       }
     }
+    Map<AttributeType, ValueSource> sources = new HashMap<>(0);
     List<AttributeType> names = types.stream().filter(SignInNames::isOne).toList();
     if (!names.isEmpty()
         && (target == null || edits(plan.edits(), type -> SignInNames.dependOn(type, types)))) {
       Entry result = result(plan);
-      names.forEach(type -> forEach(type.name(), result.values(type.attr()), gives));
+      for (AttributeType type : names) {
+        forEach(type.name(), result.values(type.attr()), gives);
+        sources.put(type, ValueSource.of(result, type));
+      }
     }
     for (var value : given.entrySet()) {
       AttributeType type = value.getKey().type;
       var term =
           new Filter.Equal(type.attr(), value.getValue(), type.prepare(value.getValue()), null);
       claims.add(value.getKey());
+      Lookup lookup = new Lookup(value.getKey(), sources.getOrDefault(type, ValueSource.STORED));
       if (target != null && term.holds(target)) {
         continue;
-      } else if (pending != null && !holders.containsKey(value.getKey())) {
+      } else if (pending != null && !holders.containsKey(lookup)) {
         throw new StaleException(pending.lastUsn());
       }
       for (long id :
           holders.computeIfAbsent(
-              value.getKey(), _ -> directory.holding(type, value.getValue(), 2))) {
+              lookup,
+              _ -> directory.holding(type, value.getValue(), 2, lookup.source.rivals(type)))) {
         if (id != self) {
           holder = id;
           throw Refusal.of(

@@ -6,6 +6,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.directory.write.PosixNumber;
+import dev.ratchet.directory.write.SignInNames;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.ldap.message.Updates;
@@ -37,6 +38,7 @@ record UniqueFootprint(@Nullable Set<ByteBuffer> given, @Nullable Set<ByteBuffer
   /** Whether a write of that attribute may give or free one. A class makes a number unique. */
   static boolean bearsOn(AttributeType type, Set<AttributeType> unique) {
     return unique.contains(type)
+        || SignInNames.dependOn(type, unique)
         || type.equals(Types.UID_NUMBER)
         || type.equals(Types.GID_NUMBER)
         || type.equals(Types.OBJECT_CLASS);
@@ -62,6 +64,16 @@ record UniqueFootprint(@Nullable Set<ByteBuffer> given, @Nullable Set<ByteBuffer
     Map<AttributeType, List<byte[]>> held = new HashMap<>();
     if (entry != null) {
       entry.attributes().forEach(each -> values(held, each.attr().type()).addAll(each.values()));
+    }
+    if (!(write instanceof ParsedWrite.Modify)
+        || written.keySet().stream().anyMatch(type -> SignInNames.dependOn(type, unique))) {
+      for (AttributeType view : unique.stream().filter(SignInNames::isOne).toList()) {
+        // An edit of a class or of a stored name can bring out those that the entry hid.
+        List<byte[]> own = SignInNames.anyFrom(held, view, directory.base());
+        values(held, view).addAll(own);
+        values(written, view).addAll(own);
+        values(written, view).addAll(SignInNames.anyFrom(written, view, directory.base()));
+      }
     }
     List<byte[]> classes = new ArrayList<>(values(held, Types.OBJECT_CLASS));
     classes.addAll(written.getOrDefault(Types.OBJECT_CLASS, List.of()));

@@ -1,6 +1,7 @@
 package dev.ratchet.reconcile.plan;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.write.ValueSource;
 import dev.ratchet.schema.AttributeType;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -18,7 +19,13 @@ public final class Holders {
   }
 
   public static List<String> uuids(Directory directory, AttributeType type, byte[] value) {
-    return of(directory, type, value)
+    return rivals(directory, type, value, ValueSource.STORED);
+  }
+
+  /** The UUIDs of those that keep an entry from having the value from that source. */
+  static List<String> rivals(
+      Directory directory, AttributeType type, byte[] value, ValueSource source) {
+    return LongStream.of(directory.holding(type, value, MOST, source.rivals(type)))
         .boxed()
         .flatMap(id -> Stream.ofNullable(directory.get(id)))
         .map(holder -> holder.uuid().toString())

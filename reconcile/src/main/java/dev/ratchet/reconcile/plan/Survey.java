@@ -101,7 +101,7 @@ public final class Survey {
           claims(copy, revived, policy),
           references,
           Stream.concat(
-                  uniques.ofReturning(revived::values).stream(),
+                  uniques.ofReturning(revived).stream(),
                   uniques.ofAmended(revived, copy, policy).stream())
               .toList());
     }
@@ -117,7 +117,7 @@ public final class Survey {
         places,
         claims,
         List.of(),
-        uniques.ofReturning(copy::values));
+        uniques.ofReturning(copy));
   }
 
   /** The name that it was deleted under comes first. A conflict's loser stays one anywhere. */

@@ -50,7 +50,7 @@ public final class UndeletePlan {
                 List.of(place),
                 claims,
                 List.of(),
-                uniques.ofReturning(revived::values)));
+                uniques.ofReturning(revived)));
       } else {
         problems.put(key(entry.id()), RecycleBin.OUT_OF_REACH);
       }

@@ -4,6 +4,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.request.Mod;
 import dev.ratchet.directory.request.ValueList;
+import dev.ratchet.directory.write.ValueSource;
 import dev.ratchet.reconcile.api.Plans.Fate;
 import dev.ratchet.reconcile.api.Plans.UniqueValue;
 import dev.ratchet.reconcile.write.CopiedEntry;
@@ -14,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 
 /** Reads what the {@link UniquePlanner} must know of the directory. */
 final class UniqueSurvey {
@@ -32,11 +32,25 @@ final class UniqueSurvey {
     return types.stream().map(AttributeType::name).toList();
   }
 
-  /** For an entry that comes back with these values. */
-  List<UniqueValue> ofReturning(Function<Attr, List<byte[]>> values) {
+  /** For an entry that is undeleted. Groups may share a name, so only the write checks theirs. */
+  List<UniqueValue> ofReturning(Entry revived) {
+    List<UniqueValue> found = new ArrayList<>(0);
+    for (AttributeType type : types) {
+      ValueSource source = ValueSource.of(revived, type);
+      if (source != ValueSource.GROUP_CN) {
+        revived
+            .values(type.attr())
+            .forEach(value -> found.add(describe(Fate.NEEDED, type, value, source)));
+      }
+    }
+    return found;
+  }
+
+  /** For an entry that is added again. */
+  List<UniqueValue> ofReturning(CopiedEntry copy) {
     return types.stream()
         .flatMap(type ->
-            values.apply(type.attr()).stream().map(value -> describe(Fate.NEEDED, type, value)))
+            copy.values(type.attr()).stream().map(value -> describe(Fate.NEEDED, type, value)))
         .toList();
   }
 
@@ -69,12 +83,16 @@ final class UniqueSurvey {
   }
 
   private UniqueValue describe(Fate fate, AttributeType type, byte[] value) {
+    return describe(fate, type, value, ValueSource.STORED);
+  }
+
+  private UniqueValue describe(Fate fate, AttributeType type, byte[] value, ValueSource source) {
     Base64.Encoder text = Base64.getEncoder();
     return new UniqueValue(
         fate,
         type.name(),
         text.encodeToString(value),
         type.key() + " " + text.encodeToString(type.prepare(value)),
-        fate == Fate.SPARED ? List.of() : Holders.uuids(directory, type, value));
+        fate == Fate.SPARED ? List.of() : Holders.rivals(directory, type, value, source));
   }
 }

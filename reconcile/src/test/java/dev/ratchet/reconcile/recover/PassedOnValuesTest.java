@@ -8,6 +8,7 @@ import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Recoveries of values that have passed to other entries since the backup. */
@@ -52,6 +53,21 @@ class PassedOnValuesTest extends RecoveryFixture {
     assertThat(recover(ANN)).containsExactly(ANN + ": ! mail ann@h is taken");
     assertThat(recover(ANN, BOB)).hasSize(2).noneMatch(line -> line.contains("!"));
     assertThat(east.values(ANN, "mail")).containsExactly("ann@h");
+  }
+
+  @Test
+  void anAccountAndItsPrivateGroupComeBackAloneOrTogether() throws Exception {
+    String group = "cn=ann,o=h";
+    save(
+        east,
+        "dn: cn=unique,cn=config|objectClass: ratchetUniqueRule|ratchetAttribute: sAMAccountName",
+        "dn: " + group + "|objectClass: posixGroup|gidNumber: 5");
+    backUp();
+
+    for (List<String> deleted : List.of(List.of(ANN), List.of(group), List.of(ANN, group))) {
+      deleted.forEach(dn -> save(east, delete(dn)));
+      assertThat(recover(ANN, group)).hasSameSizeAs(deleted).noneMatch(line -> line.contains("!"));
+    }
   }
 
   @Test
