@@ -100,13 +100,36 @@ class DeskActionsTest extends TwoStores {
   void norAPermanentLockOfAnAccountThatItShowedAsDisabled() throws Exception {
     take(action("disable"));
     Desk.Action enable = action("enable");
+    lockForGood();
+
+    assertThatThrownBy(() -> take(enable)).hasMessageContaining("has changed");
+    assertThat(take(action("enable")).message()).isEqualTo("Enabled.");
+  }
+
+  @Test
+  void norDoesAnUnlock() throws Exception {
+    Desk.Action unlock = action("unlock");
+    lockForGood();
+
+    assertThatThrownBy(() -> take(unlock)).hasMessageContaining("has changed");
+    assertThat(take(action("unlock")).message()).isEqualTo("Unlocked.");
+  }
+
+  private void lockForGood() throws Exception {
     String lock = modify(ANN, "add: pwdAccountLockedTime|pwdAccountLockedTime: 000001010000Z");
     assertThat(
             security.write(security.operator(), east.parse(lock), WriteOptions.NONE).join().saved())
         .isTrue();
+  }
 
-    assertThatThrownBy(() -> take(enable)).hasMessageContaining("has changed");
-    assertThat(take(action("enable")).message()).isEqualTo("Enabled.");
+  @Test
+  void herAliasDoesNotKeepHerFromBeingUndeleted() {
+    east.save(
+        "dn: uid=ann,o=h|objectClass: alias|objectClass: extensibleObject|aliasedObjectName: "
+            + ANN,
+        delete(ANN));
+
+    assertThat(take(action("undelete")).message()).isEqualTo("Undeleted.");
   }
 
   @Test
@@ -162,6 +185,17 @@ class DeskActionsTest extends TwoStores {
 
     assertThat(groups(ann)).containsExactly(NURSES);
     assertThat(groups(bob)).containsExactly(ward);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "|objectClass: posixGroup|gidNumber: 7000|memberUid: ann"})
+  void aDynamicGroupIsListedAndCannotBeLeft(String more) {
+    String ward = "cn=ward,o=h";
+    east.save("dn: " + ward + "|objectClass: groupOfURLs|memberURL: ldap:///" + ANN + more);
+    Desk.Action leave = new Desk.Action(ann, "leave", Long.toString(east.entry(ward).id()), "");
+
+    assertThatThrownBy(() -> take(leave)).hasMessageContaining("memberURL");
+    assertThat(groups(ann)).containsExactly(NURSES, ward);
   }
 
   private List<String> groups(String id) {

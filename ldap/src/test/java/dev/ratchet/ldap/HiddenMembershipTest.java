@@ -97,6 +97,35 @@ class HiddenMembershipTest extends OneClinic {
   }
 
   @Test
+  void inATermOnTokenGroups() throws Exception {
+    String sid = admin.getEntry(STORED, "objectSid").getAttributeValue("objectSid");
+    String term = "(tokenGroups=" + sid + ")";
+    assertThat(found(admin, term)).containsExactlyInAnyOrder(user(1), user(4));
+    for (String filter : List.of(term, "(|" + term + "(sn=x)".repeat(9) + ")")) {
+      assertThat(found(stranger, filter)).isEmpty();
+      assertThat(found(stranger, "(!" + filter + ")")).isEmpty();
+    }
+    refused(
+        ResultCode.INSUFFICIENT_ACCESS_RIGHTS, () -> stranger.compare(user(2), "tokenGroups", sid));
+    String open = admin.getEntry(UNIQUE, "objectSid").getAttributeValue("objectSid");
+    assertThat(found(stranger, "(!(tokenGroups=" + open + "))"))
+        .contains(user(1))
+        .doesNotContain(user(3));
+  }
+
+  @Test
+  void inATermOnASubtreeWhichOtherGroupsStillMatch() throws Exception {
+    String term = "(memberOf:dnSubtreeMatch:=%s)";
+    assertThat(found(stranger, term.formatted(CASES))).containsExactly(user(3));
+    for (String top : List.of(STORED, CASES, BASE)) {
+      assertThat(found(stranger, "(!" + term.formatted(top) + ")")).isEmpty();
+    }
+    assertThat(found(stranger, "(!" + term.formatted(OUTER) + ")"))
+        .contains(user(1))
+        .doesNotContain(STORED);
+  }
+
+  @Test
   void inAChainThroughIt() throws Exception {
     assertThat(found(stranger, "(memberOf" + CHAIN + "=" + OUTER + ")"))
         .containsExactlyInAnyOrder(STORED, DYNAMIC);

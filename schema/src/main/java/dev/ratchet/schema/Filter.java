@@ -231,6 +231,16 @@ public sealed interface Filter {
 
   /** A match that no index can answer: by another rule, or ({@code inDn}) on the entry's name. */
   record Extensible(Attr attr, ValueTest valueTest, boolean inDn) implements Leaf {
+    /** Like an OR, it can stand for many values, and holds by any that is not withheld. */
+    @Override
+    public Truth test(FilterTarget entry, Predicate<AttributeType> readable) {
+      if (!readable.test(attr.type())) {
+        return Truth.UNDEFINED;
+      }
+      boolean holds = holds(entry);
+      return !holds && entry.withholds(this) ? Truth.UNDEFINED : Truth.of(holds);
+    }
+
     @Override
     public boolean holds(FilterTarget entry) {
       if (!inDn) {

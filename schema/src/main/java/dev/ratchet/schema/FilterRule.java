@@ -131,12 +131,10 @@ public enum FilterRule {
         });
   }
 
-  /** Null if the asserted value is no DN. The relation is given the held name first. */
+  /** Null if the asserted value is no DN. */
   static @Nullable ValueTest names(byte[] asserted, BiPredicate<Dn, Dn> relation) {
     Dn other = Dn.parseOrNull(asserted);
-    return other == null
-        ? null
-        : ofCopy(held -> Dn.parseOrNull(held) instanceof Dn dn && relation.test(dn, other));
+    return other == null ? null : new NameRelation(other, relation);
   }
 
   private interface BitTest {

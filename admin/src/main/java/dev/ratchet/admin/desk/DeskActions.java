@@ -36,7 +36,7 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
           409, view.isDeleted(account) ? "The account is deleted." : "The account is not deleted.");
     }
     return switch (action.kind()) {
-      case "unlock" -> modify(account, "Unlocked.", LockEdits.lift());
+      case "unlock" -> unlock(account, action);
       case "disable" -> modify(account, "Disabled.", Mod.replace(Types.NS_ACCOUNT_LOCK, "TRUE"));
       case "enable" -> enable(asShown(account, action));
       case "reset" -> reset(asShown(account, action));
@@ -55,12 +55,17 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
     return account;
   }
 
+  /** It would lift a permanent lock too, so that must be one which the page has shown. */
+  private Desk.Done unlock(Entry account, Desk.Action action) {
+    boolean permanent = Bars.isPermanent(Account.lock(account));
+    return modify(permanent ? asShown(account, action) : account, "Unlocked.", LockEdits.lift());
+  }
+
   private Desk.Done undelete(Entry account) {
     if (view.deletedUnit(account).orElse(null) instanceof String reason) {
       throw new HttpRefusal(409, "Not done: " + reason);
     }
-    if (account.values(Types.UID.attr()).stream()
-        .anyMatch(uid -> view.directory().holding(Types.UID, uid, 1).length > 0)) {
+    if (view.isUidTaken(account)) {
       throw new HttpRefusal(
           409, "Not done: another account has its uid now. Rename that one first.");
     }
@@ -133,12 +138,25 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
                 new Mod(joins ? Mod.Kind.ADD : Mod.Kind.DELETE, term.attr(), List.of(term.value())))
             .toList();
     if (mods.isEmpty()) {
-      throw new HttpRefusal(409, "That group takes only accounts that have a uid.");
+      throw new HttpRefusal(
+          409,
+          group.hasUrls()
+              ? "Not done: that group's memberURL decides who is in it."
+              : "That group takes only accounts that have a uid.");
     }
-    return save(
-        new ParsedWrite.Modify(group.dn(), mods),
-        unlessRenamed(account, group),
-        (joins ? "Added to " : "Removed from ") + view.found(group).name() + ".");
+    Desk.Found shown = view.found(group);
+    Desk.Done done =
+        save(
+            new ParsedWrite.Modify(group.dn(), mods),
+            unlessRenamed(account, group),
+            (joins ? "Added to " : "Removed from ") + shown.name() + ".");
+    if (!joins
+        && group.hasUrls()
+        && view.directory().get(account.id()) instanceof Entry now
+        && view.groupsOf(now).contains(shown)) {
+      throw new HttpRefusal(409, "The account is still in that group, whose memberURL finds it.");
+    }
+    return done;
   }
 
   private Desk.Done modify(Entry account, String outcome, Mod... mods) {

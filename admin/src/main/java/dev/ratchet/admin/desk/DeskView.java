@@ -156,13 +156,16 @@ public record DeskView(Directory directory, Security security, ReadAccess access
     return Account.passwords(account).isEmpty() ? Way.ANY : Way.PASSWORD;
   }
 
-  private List<Desk.Found> groupsOf(Entry account) {
+  /** Dynamic ones too. */
+  List<Desk.Found> groupsOf(Entry account) {
     List<Desk.Found> groups = new ArrayList<>();
+    ReadAccess searching = security.searchAccess(access.rights().caller());
+    Filter holders =
+        new Filter.Or(MEMBERS.stream().<Filter>flatMap(type -> holding(type, account)).toList());
     Cursor cursor =
         search(
-            new Filter.Or(
-                MEMBERS.stream().<Filter>flatMap(type -> holding(type, account)).toList()),
-            (group, filter) -> access.entry(group) && access.matches(filter, group));
+            searching.forIndexes(holders),
+            (group, _) -> searching.entry(group) && searching.matches(holders, group));
     while (!cursor.done()) {
       if (cursor.next() instanceof Entry group) {
         groups.add(found(group));
@@ -271,7 +274,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
   Entry group(String id) {
     if (directory.get(key(id)) instanceof Entry group
         && access.entry(group)
-        && !memberTypes(group).isEmpty()) {
+        && (group.hasUrls() || !memberTypes(group).isEmpty())) {
       return group;
     }
     throw new HttpRefusal(404, "There is no such group.");
@@ -283,6 +286,13 @@ public record DeskView(Directory directory, Security security, ReadAccess access
 
   boolean isDeleted(Entry entry) {
     return directory.get(entry.id()) == null;
+  }
+
+  /** Whether a live account has any of a deleted one's uids. */
+  boolean isUidTaken(Entry account) {
+    return account.values(Types.UID.attr()).stream()
+        .flatMapToLong(uid -> LongStream.of(directory.holding(Types.UID, uid, Integer.MAX_VALUE)))
+        .anyMatch(id -> directory.get(id) instanceof Entry holder && isAccount(holder));
   }
 
   /** Why the page cannot undelete an account. Empty if its parent is live. */

@@ -8,10 +8,15 @@ import dev.ratchet.directory.dynamic.DynamicGroup;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.BinaryIds;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.NameRelation;
 import dev.ratchet.schema.Types;
+import dev.ratchet.schema.View;
 import dev.ratchet.security.policy.Rights;
+import dev.ratchet.security.policy.Scopes;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,19 +72,46 @@ record HiddenMemberships(Entry member, ReadAccess access, Directory directory) {
 
   /** A term that names such a group is undefined, so that its negation admits no member either. */
   boolean withholds(Filter term) {
-    return term instanceof Filter.Or or
-        ? or.terms().stream().anyMatch(each -> each instanceof Filter.Leaf && withholds(each))
-        : groupIn(term) instanceof Dn dn
-            && directory.get(dn) instanceof Entry group
-            && access.entry(group)
-            && hides(group);
+    return switch (term) {
+      case Filter.Or or ->
+          or.terms().stream().anyMatch(each -> each instanceof Filter.Leaf && withholds(each));
+      case Filter.Equal it when it.attr().view() == View.TOKEN_GROUPS -> withholdsSid(it.value());
+      case Filter.Leaf it when !it.attr().type().equals(Types.MEMBER_OF) -> false;
+      case Filter.Equal it -> withholdsGroup(it.dn());
+      case Filter.InChain it -> withholdsGroup(it.dn());
+      case Filter.Extensible(_, NameRelation test, boolean inDn) ->
+          !inDn && withholdsSubtree(test.asserted());
+      default -> false;
+    };
   }
 
-  private static @Nullable Dn groupIn(Filter term) {
-    return switch (term) {
-      case Filter.Equal it when it.attr().type().equals(Types.MEMBER_OF) -> it.dn();
-      case Filter.InChain it when it.attr().type().equals(Types.MEMBER_OF) -> it.dn();
-      default -> null;
-    };
+  private boolean withholdsGroup(@Nullable Dn dn) {
+    return dn != null
+        && directory.get(dn) instanceof Entry group
+        && access.entry(group)
+        && hides(group);
+  }
+
+  private boolean withholdsSid(byte[] sid) {
+    return BinaryIds.sidText(sid) instanceof byte[] text
+        && LongStream.of(directory.holding(Types.OBJECT_SID, text, Integer.MAX_VALUE))
+            .mapToObj(directory::get)
+            .flatMap(Stream::ofNullable)
+            .anyMatch(group ->
+                access.entry(group) && access.attribute(group, Types.OBJECT_SID) && hides(group));
+  }
+
+  /** Whether a rule hides the members of whatever groups lie at the top, or in a scope below it. */
+  private boolean withholdsSubtree(Dn top) {
+    Stream<Dn> scopes =
+        access.rights().readRules().all().stream()
+            .flatMap(rule -> rule.scopes().tops().stream())
+            .map(Scopes.Top::name);
+    return Stream.concat(Stream.of(top, directory.base()), scopes)
+        .filter(name -> name.isWithin(top))
+        .map(directory::get)
+        .flatMap(Stream::ofNullable)
+        .anyMatch(
+            at -> access.entry(at) && (hides(at, Types.MEMBER) || hides(at, Types.UNIQUE_MEMBER)));
   }
 }

@@ -67,7 +67,9 @@ record SeenEntry(Entry entry, ReadAccess access, Directory directory) implements
 
   @Override
   public boolean withholds(Filter term) {
-    return (!(term instanceof Filter.Leaf leaf) || leaf.attr().type().equals(Types.MEMBER_OF))
+    return (!(term instanceof Filter.Leaf leaf)
+            || leaf.attr().type().equals(Types.MEMBER_OF)
+            || leaf.attr().view() == View.TOKEN_GROUPS)
         && access.hiddenGroupsOf(entry) instanceof HiddenMemberships hidden
         && hidden.withholds(term);
   }
