@@ -166,7 +166,10 @@ final class EndEditor {
     return group != null && end.countsFor(group.id(), member.state());
   }
 
-  private void begin(Entry member, MemberChange change, List<StoredEnd> counting) {
+  private void begin(Entry member, MemberChange change, List<StoredEnd> counting) throws Refusal {
+    for (MemberEditor editor : change.renewed() ? editors : List.<MemberEditor>of()) {
+      editor.dropUnlessRenewed(member);
+    }
     long over = change.version();
     if (change.wasStored()) {
       over =

@@ -49,6 +49,9 @@ final class MemberEditor {
   /** The IDs of such entries that the request adds anew. */
   private final Set<Long> renewed = new HashSet<>(0);
 
+  /** The values that had ended, and go only since another attribute renews their entries. */
+  private final Set<ReadKey> spent = new HashSet<>(0);
+
   /** The values of its last replace, if it has one. */
   private @Nullable List<byte[]> replacement;
 
@@ -124,7 +127,7 @@ final class MemberEditor {
   }
 
   private boolean showsChange(MemberValue value) {
-    return changed.containsKey(value.key())
+    return (changed.containsKey(value.key()) && !spent.contains(value.key()))
         || (value.present() && renewed.contains(value.key().id()));
   }
 
@@ -161,6 +164,19 @@ final class MemberEditor {
         forms.stream().mapToLong(this::version).max().orElse(0));
   }
 
+  /** For an entry whose new membership takes away the end which hid it here too. */
+  void dropUnlessRenewed(Entry member) throws Refusal {
+    if (renewed.contains(member.id())) {
+      return;
+    }
+    for (MemberValue form : stored.forms(member.dnBytes()).all()) {
+      if (has(form)) {
+        set(form, false);
+        spent.add(form.key());
+      }
+    }
+  }
+
   /** Stamps the entry's values again, as they are. */
   void stampAgain(Entry member) throws Refusal {
     stored.forms(member.dnBytes()).all().stream()
@@ -187,27 +203,32 @@ final class MemberEditor {
     return changed.values().stream().anyMatch(value -> !value.present());
   }
 
+  /** Those that have ended do not count. */
   boolean anyLeft() {
     for (MemberValue value : changed.values()) {
       if (value.present()) {
         return true;
       }
     }
-    if (has(stored.hint())) {
+    if (stored.hint() instanceof MemberValue hint && shows(hint)) {
       return true;
     }
     for (int count = changed.size() + 1; ; count *= 4) {
       List<MemberValue> some = stored.atLeast(count);
       for (MemberValue value : some) {
-        if (has(value)) {
+        if (shows(value)) {
           stored.hint(value);
           return true;
         }
       }
       if (some.size() < count) {
-        return pendingValues().stream().anyMatch(this::has);
+        return pendingValues().stream().anyMatch(this::shows);
       }
     }
+  }
+
+  private boolean shows(MemberValue value) {
+    return has(value) && !hasEnded(value);
   }
 
   private void add(List<byte[]> values, Set<Long> unbound, boolean permissive) throws Refusal {
