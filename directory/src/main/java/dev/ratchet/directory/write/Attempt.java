@@ -89,7 +89,7 @@ final class Attempt implements Write {
     basisUsn = writer.directory().appliedUsn();
     try {
       for (Entry seen : job.options().unchanged()) {
-        reads.requireUnchanged(seen);
+        reads.requireUnchanged(seen, reliesOnMemberships());
       }
       for (var name : job.options().names().entrySet()) {
         reads.requireNamed(name.getKey(), name.getValue());
@@ -208,12 +208,20 @@ final class Attempt implements Write {
     }
   }
 
+  /** A delete also ends its entry's memberships, which do not move that entry's USN. */
+  private boolean reliesOnMemberships() {
+    return job.update() instanceof ParsedWrite.Delete;
+  }
+
   private void requireFresh(Unshown unshown) {
     long touched =
         Math.max(unshown.lastTouched(reads.keys()), unique == null ? 0 : unique.lastRival(unshown));
     for (Entry seen : job.options().unchanged()) {
       if (unshown.modified(seen.id()) instanceof PendingEntry pending) {
         touched = Math.max(touched, pending.lastUsn());
+      }
+      if (reliesOnMemberships()) {
+        touched = Math.max(touched, unshown.lastRegrouping(seen.id()));
       }
     }
     if (touched > basisUsn) {

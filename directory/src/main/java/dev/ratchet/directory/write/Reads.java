@@ -128,10 +128,13 @@ final class Reads {
     throw Refusal.of(ResultCode.NO_SUCH_OBJECT, "another server has finished the tree delete");
   }
 
-  void requireUnchanged(Entry seen) throws Refusal {
+  void requireUnchanged(Entry seen, boolean withMemberships) throws Refusal {
     dependOn(ReadKey.place(seen.id()));
     Entry now = directory.get(seen.id());
-    if (now == null || now.usnChanged() != seen.usnChanged() || !now.dn().equals(seen.dn())) {
+    if (now == null
+        || now.usnChanged() != seen.usnChanged()
+        || !now.dn().equals(seen.dn())
+        || (withMemberships && !now.state().links().equals(seen.state().links()))) {
       throw Refusal.of(ResultCode.ASSERTION_FAILED, seen.dn() + " has changed meanwhile");
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.change.ChangeSize;
 import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.change.Op;
@@ -123,13 +124,7 @@ final class UniqueValues {
   }
 
   private boolean isRival(Op op) {
-    List<Edit> edits =
-        switch (op) {
-          case Op.Add add -> add.edits();
-          case Op.Modify modify -> modify.edits();
-          case Op.Rename rename -> rename.edits();
-          default -> List.of();
-        };
+    List<Edit> edits = ChangeSize.editsOf(op);
     return op.id() != self
         && (op.id() == holder
             || op instanceof Op.Undelete

@@ -1,5 +1,7 @@
 package dev.ratchet.directory.write;
 
+import dev.ratchet.directory.change.ChangeSize;
+import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.change.Op;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Write;
@@ -81,6 +83,13 @@ final class Unshown {
       last = Math.max(last, part.tail.lastWith(sought, part.afterUsn));
     }
     return last;
+  }
+
+  /** The last change that has put the entry into a group or taken it out of one, or 0. */
+  long lastRegrouping(long id) {
+    return lastWith(op ->
+        ChangeSize.editsOf(op).stream()
+            .anyMatch(edit -> edit instanceof Edit.Member link && link.target() == id));
   }
 
   /** Null unless the entry has been modified. */

@@ -38,6 +38,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that meet journaled changes which are not shown yet, from this server or another. */
 class TailTest {
@@ -99,6 +101,28 @@ class TailTest {
 
     relies = WriteOptions.ifUnchanged(List.of(server.directory.get(Dn.of(ANN))));
     assertThat(server.start(delete(BOB), relies).join().saved()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"changetype: modify|add: member", "objectClass: groupOfNames"})
+  void aDeleteOfAnUnchangedEntrySeesItsNewMembershipShownOrNot(String kind)
+      throws InterruptedException {
+    String group = kind.startsWith("changetype") ? NURSES : "cn=new,o=h";
+    WriteOptions relies = WriteOptions.ifUnchanged(List.of(server.directory.get(Dn.of(CAT))));
+    server.core.hold();
+    long checks = server.core.checks();
+    var join = server.start("dn: %s|%s|member: %s".formatted(group, kind, CAT), WriteOptions.NONE);
+    server.core.awaitCheck(checks + 1);
+    var delete = server.start(delete(CAT), relies);
+    server.core.awaitCheck(checks + 2);
+    server.core.release();
+
+    assertThat(join.join().saved()).isTrue();
+    assertThat(delete.join().code()).isEqualTo(ResultCode.ASSERTION_FAILED);
+    assertThat(server.start(delete(CAT), relies).join().code())
+        .isEqualTo(ResultCode.ASSERTION_FAILED);
+    relies = WriteOptions.ifUnchanged(List.of(server.directory.get(Dn.of(CAT))));
+    assertThat(server.start(delete(CAT), relies).join().saved()).isTrue();
   }
 
   @Test
