@@ -14,7 +14,7 @@ Each run had a read-only server. The machine was overloaded, so rates were low a
 ## What went wrong
 
 - A paused read-only server turned its time back. That is fixed.
-- [SIGTERM cut off writes at a read-only server](bugs/sigterm-cuts-off-a-write-at-a-read-only-server.md), and [a typo overtook a sign-in](bugs/typo-that-overtakes-a-sign-in-locks-the-account.md). Both are open.
+- [SIGTERM cut off writes at a read-only server](bugs/sigterm-cuts-off-a-write-at-a-read-only-server.md), and [a typo overtook a sign-in](bugs/typo-that-overtakes-a-sign-in-locks-the-account.md). The first has since been fixed.
 - Once, a read-only server that had just been reverted took a right password 1.6 s after the guess that should have locked the account. That was probably lag, and 82 more tries were right.
 - Two swaps of one value both succeeded four times in a cut of 20 s, which is a known issue.
 

@@ -93,7 +93,7 @@ final class AffectedGroups {
         groups.add(changes.links.get(i));
       }
     }
-    long[] referrers = AffectedReferrers.of(published, changes, moved.sorted());
+    long[] referrers = AffectedReferrers.of(published, changes, moved.sorted(), reshapes);
     return referrers != null && addHoldersOfTexts() ? groups.addAll(referrers).sorted() : null;
   }
 

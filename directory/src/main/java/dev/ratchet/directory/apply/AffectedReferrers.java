@@ -36,8 +36,11 @@ final class AffectedReferrers {
    * Null if they are too many, or cannot be listed.
    *
    * @param moved the entries whose shown names may change
+   * @param reshapes whether an entry that the batch adds may be shown under another name. The
+   *     values that waited for its own name then follow it there.
    */
-  static long @Nullable [] of(PublishedState published, EncodedChanges changes, long[] moved) {
+  static long @Nullable [] of(
+      PublishedState published, EncodedChanges changes, long[] moved, boolean reshapes) {
     CachedStore store = published.store();
     List<Index> indexes =
         published.catalog().ofNames().stream()
@@ -63,6 +66,9 @@ final class AffectedReferrers {
     }
     NameSpans spans = new NameSpans(store);
     changes.heldNames.forEach(op -> spans.add(op.name().normalizedRdn()));
+    if (reshapes) {
+      changes.namings.forEach(naming -> spans.add(naming.name().normalizedRdn()));
+    }
     for (long id : moved) {
       spans.addFormer(id);
       if (changes.row(store, id) instanceof Row row) {

@@ -87,6 +87,34 @@ class PolledMovesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"member", "owner"})
+  void aPollFindsAValueThatFollowsAnEntryWhichArrivesAsAnOrphan(
+      String attribute, @TempDir Path one, @TempDir Path other) throws Exception {
+    try (WritableStore east = new WritableStore(one);
+        WritableStore west = new WritableStore(other, 2, east)) {
+      String awaited = "uid=new,ou=ward,o=h";
+      east.save(
+          WritableStore.unit("ou=teams,o=h"),
+          "dn: cn=team,ou=teams,o=h|objectClass: groupOfNames|member: o=h|%s: %s"
+              .formatted(attribute, awaited),
+          WritableStore.unit("ou=ward,o=h"));
+      west.core.pull(east.core);
+      west.save("dn: " + awaited + "|objectClass: account");
+      east.save("dn: ou=ward,o=h|changetype: delete");
+      east.passInStore(Duration.ofDays(3650));
+      List<String> terms = pollsFromNowOn(east);
+
+      east.core.pull(west.core);
+
+      assertThat(east.values("cn=team,ou=teams,o=h", attribute))
+          .contains("uid=new,cn=LostAndFound,o=h");
+      for (String term : terms) {
+        assertThat(found(east, east.entry("ou=teams,o=h"), term)).as(term).isEqualTo(1);
+      }
+    }
+  }
+
   private static List<String> pollsFromNowOn(WritableStore store) {
     return List.of(
         "uSNChanged>=" + (store.directory.appliedUsn() + 1),
