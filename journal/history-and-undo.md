@@ -8,7 +8,7 @@ A bad job changes 100,000 entries while good writes go on. `recover` puts back a
 
 - **The writing server puts the author and the old values in the change.** Reading them where a change is applied would give each server another answer, since changes arrive in different orders, and would add a read to each replayed change.
 - **It is a store of its own, fed from the journal in the background.** Neither a write nor a rejoin waits for it.
-- **The two oldest servers of each site keep it.** That needs no setting, and survives the loss of a site. A cluster of one site has [three](#how-many-keepers).
+- **The two oldest servers of each site keep it.** That needs no setting, and survives the loss of a site. So do [the cluster's three oldest](#how-many-keepers).
 - **A keeper knows what it lacks.** Each change names the one before it in its run, so a hole shows, and is filled from another keeper.
 - **Keys begin with a six-hour period,** so that expiry drops whole ranges.
 
@@ -50,12 +50,13 @@ Just after a mount, a keeper learnt of its holes only once it had applied the jo
 
 ## How many keepers
 
-A revert is safe only if a keeper goes on serving. With two keepers in all, that [refused ordinary maintenance](bugs/drain-of-two-fails-if-both-keep-the-history.md) in a cluster of one site. We weighed these options, and built only the last.
+A revert is safe only if a keeper goes on serving. With two keepers in all, that [refused ordinary maintenance](bugs/drain-of-two-fails-if-both-keep-the-history.md) in a cluster of one site. We weighed these options.
 
 - **Let the last keeper go.** That loses history, which the check is there to prevent.
 - **Have the test name other servers.** Operators would still meet the refusal, and `maintain --without` would not keep its word.
 - **Hand the role on when a keeper is drained or down.** Servers would no longer agree on the keepers from the replicated entries alone, and each drain would wait for a whole copy of the history.
 - **Three keepers in every site.** A cluster of several sites has keepers to spare, so it would pay disk and CPU for nothing.
-- **Three keepers if there is only one site.** One may be down while another is reverted. A third server pays the disk and the recording. When a second site comes, the third stops keeping, and its files expire as a former keeper's do.
+- **Three keepers if there is only one site.** We built this first. A tester drained and emptied two of them while a second site joined. That retired the third, and [the history got a gap](bugs/second-site-retires-the-only-keeper-with-the-history.md).
+- **The three oldest of the cluster keep it too.** Built. One may be down while another is reverted, and a server that joins retires none. At most one more server in the whole cluster pays the disk and the recording.
 
-While a cluster of one site is half upgraded, the servers of 0.6.0 count two keepers and the others three. The first two are the same for all. A third that does not keep yet gives an error, which the check before a revert never takes for a yes.
+While a cluster is half upgraded, the servers of 0.6.0 can count two keepers in a site where the others count three. The first two are the same for all. A third that does not keep yet gives an error, which the check before a revert never takes for a yes.

@@ -6,7 +6,7 @@
 
 **Cause.** [An earlier fix](drain-passes-both-keepers-and-the-history-is-lost.md) made a revert unsafe unless a keeper goes on serving, but left a cluster of one site with two keepers. So a drain of two servers, or of one while another is down, worked or not by which servers were the oldest. Servers of a lab start together, and even the founder can be the youngest.
 
-**Fix.** A cluster of one site has three keepers. [The options](../history-and-undo.md#how-many-keepers) are with the design.
+**Fix.** The cluster's three oldest servers are keepers too. [The options](../history-and-undo.md#how-many-keepers) are with the design.
 
 **Test.** `HistoryKeepersTest.anyTwoServersOfAClustersOnlySiteMayGoTogether` asks for the keepers and names two. It fails without the fix. `MaintainTest.aLiveRunIsNotResumedAndADeadServerCanBeLeftOut` now maintains a keeper while another is dead. `MaintenanceTest` is unchanged.
 

@@ -28,7 +28,9 @@ def main() -> str:
         since = now()
         author.save(ADD(person(f"new{n}")) for n in range(COUNT))
         editors = [lab.admin() for _ in range(EDITORS)]
-        run = later(lab.command, "undo", "--by", JOB, "--since", since, "--server", "s0")
+        run = later(
+            lab.command, "undo", "--by", JOB, "--since", since, "--server", "s0"
+        )
 
         def edit(number: int) -> list[str]:
             client, seen = editors[number], []

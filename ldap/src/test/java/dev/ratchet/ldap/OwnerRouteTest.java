@@ -138,6 +138,21 @@ class OwnerRouteTest extends OneClinic {
   }
 
   @Test
+  void onlyOneOfThoseThatShareANameMayStoreIt() throws Exception {
+    String account = "uid=cy," + BASE;
+    admin.add("dn: " + account, "objectClass: account");
+    String group = addGroup("cy");
+    Modification[] store = {
+      new Modification(ModificationType.ADD, "objectClass", "extensibleObject"),
+      new Modification(ModificationType.ADD, "sAMAccountName", "cy")
+    };
+
+    admin.modify(account, store);
+
+    taken(() -> admin.modify(group, store));
+  }
+
+  @Test
   void aSignInNameIsTakenWhicheverAttributeItComesFrom() throws Exception {
     admin.modify(
         user(8),

@@ -27,6 +27,25 @@ class EndedValuesTest extends TimedGroupServers {
   }
 
   @Test
+  void butNotIfAnotherServerHasRenewedHerThere() throws Exception {
+    String unique = "add: uniqueMember|uniqueMember: " + BOB;
+    edit(server, "add: objectClass|objectClass: extensibleObject", unique, end(1, BOB));
+    heal();
+    letEnd(NURSES);
+    while (!other.values(NURSES, ENDS).isEmpty()) {
+      Thread.sleep(5);
+    }
+
+    edit(other, unique);
+    pass(1000);
+    edit(server, add(BOB));
+
+    assertAfterHeal(BOB, true);
+    assertThat(List.of(server, other))
+        .allMatch(at -> at.values(NURSES, "uniqueMember").equals(List.of(BOB)));
+  }
+
+  @Test
   void theSchemaCountsOnlyTheMembersThatShow() throws Exception {
     edit(server, add(BOB), end(1, BOB));
     letEnd(NURSES);

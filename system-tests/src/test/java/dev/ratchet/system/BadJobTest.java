@@ -56,7 +56,7 @@ class BadJobTest {
 
   @Test
   void isFoundAndUndoneWithNoGoodWriteLost() throws Exception {
-    // One of s0, s2 and s4 keeps no history.
+    // Unless they are the three oldest, one of s0, s2 and s4 keeps no history.
     cluster = Cluster.up("--servers", 5, "--sites", 2, "--ldif", people());
     cluster
         .modify(

@@ -130,7 +130,7 @@ final class LeastVersions {
         .reduce(Math.max(set.condensed().highestVersion(), floor), Math::max);
   }
 
-  private static Edit at(long version, Edit edit) {
+  static Edit at(long version, Edit edit) {
     return switch (edit) {
       case Edit.Value it -> new Edit.Value(it.attribute(), it.value(), it.present(), version);
       case Edit.Member it ->

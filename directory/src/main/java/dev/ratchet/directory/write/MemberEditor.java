@@ -95,8 +95,15 @@ final class MemberEditor {
     }
   }
 
-  /** The add of a present member begins nothing, so it keeps the time of the one that did. */
+  /**
+   * The add of a present member begins nothing, so it keeps the time of the one that did. The
+   * removal of a spent one has the least version that will do, and loses to an add that is on its
+   * way.
+   */
   private Edit repeated(MemberValue value) {
+    if (spent.contains(value.key()) && stored.marksRepeats()) {
+      return LeastVersions.at(version(value) + 1, value.edit());
+    }
     if (!(value.edit() instanceof Edit.Member link && link.present() && stored.marksRepeats())) {
       return value.edit();
     }
@@ -170,10 +177,8 @@ final class MemberEditor {
       return;
     }
     for (MemberValue form : stored.forms(member.dnBytes()).all()) {
-      if (has(form)) {
-        set(form, false);
-        spent.add(form.key());
-      }
+      set(form, false);
+      spent.add(form.key());
     }
   }
 

@@ -41,7 +41,14 @@ final class UniqueValues {
     }
   }
 
-  private record Lookup(Claim claim, ValueSource source) {}
+  /** An entry that has shown the name all along, and now stores it, only must be the first to. */
+  private record Lookup(Claim claim, ValueSource source, boolean shownBefore) {
+    boolean isRival(Entry other) {
+      return shownBefore
+          ? ValueSource.of(other, claim.type) == ValueSource.STORED
+          : source.rivals(claim.type).test(other);
+    }
+  }
 
   private final Directory directory;
   private final Set<AttributeType> types;
@@ -98,16 +105,19 @@ final class UniqueValues {
       var term =
           new Filter.Equal(type.attr(), value.getValue(), type.prepare(value.getValue()), null);
       claims.add(value.getKey());
-      Lookup lookup = new Lookup(value.getKey(), sources.getOrDefault(type, ValueSource.STORED));
-      if (target != null && term.holds(target)) {
+      ValueSource source = sources.getOrDefault(type, ValueSource.STORED);
+      boolean shown = target != null && term.holds(target);
+      Lookup lookup = new Lookup(value.getKey(), source, shown);
+      if (target != null
+          && shown
+          && (source != ValueSource.STORED || ValueSource.of(target, type) == source)) {
         continue;
       } else if (pending != null && !holders.containsKey(lookup)) {
         throw new StaleException(pending.lastUsn());
       }
       for (long id :
           holders.computeIfAbsent(
-              lookup,
-              _ -> directory.holding(type, value.getValue(), 2, lookup.source.rivals(type)))) {
+              lookup, _ -> directory.holding(type, value.getValue(), 2, lookup::isRival))) {
         if (id != self) {
           holder = id;
           throw Refusal.of(

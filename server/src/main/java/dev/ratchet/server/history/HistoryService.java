@@ -17,6 +17,7 @@ import dev.ratchet.platform.Periodic;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.Journal;
+import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.Setting;
@@ -133,7 +134,8 @@ public final class HistoryService implements AutoCloseable {
 
   /** The nearest first. */
   public List<ServerEntry> keepers() {
-    return Keepers.of(run.ask(Replica::status));
+    ReplicaStatus status = run.ask(Replica::status);
+    return Keepers.of(status.servers(), status.address(), status.site());
   }
 
   /** This server's own history, with all that it shows and that other keepers can supply. */
