@@ -18,9 +18,21 @@ Each run had a read-only server. The machine was overloaded, so rates were low a
 - Once, a read-only server that had just been reverted took a right password 1.6 s after the guess that should have locked the account. That was probably lag, and 82 more tries were right.
 - Two swaps of one value both succeeded four times in a cut of 20 s, which is a known issue.
 
+## Two later records
+
+More fixes followed, and two more models that had written none of the code repeated the check.
+
+| Commit | Runs | Requests | Faults |
+|---|---|---|---|
+| `37e5c204` | 6, and 3 with feeds and polls | 305,531, and 52,408 records | 384 pauses, 25 kills or stops, 9 power cuts, 37 cuts, 25 reverts, 5 reverts of a site, 6 clones, 3 emptied disks |
+| `02d4ded7` and `83f07a88` | 7, of which 3 began on 0.6.0 | About 209,000 | 108 pauses, 33 kills or stops, 3 power cuts, 53 cuts, 18 reverts, 5 reverts of a site, 5 clones, 2 emptied disks |
+
+No ID was repeated. The first lost no write. The second found [one that a conditional write overwrote](bugs/conditional-write-beats-a-plain-write-that-waited.md), which is open. One of its upgrades ended early, since it left a read-only server on 0.6.0.
+Before format 5, two swaps of one value both succeeded eleven times, as they can in 0.6.0. One of the first set's runs had `when-cut-off = refuse`. Neither judged limits on time. Small fixes of `undo`, of a read-only server's clock and of the history's keepers came after both.
+
 ## Not checked
 
-Scale, `when-cut-off = refuse`, SASL and TLS, imports, `follow`, client recipes, whole restores, `fork`, `maintain`, the console, memory snapshots, real token sources, and most limits on sizes.
+Scale, SASL and TLS, imports, `follow`, client recipes, whole restores, `fork`, `maintain`, the console, memory snapshots, real token sources, and most limits on sizes.
 
 ## Fresh seeds
 
