@@ -8,6 +8,6 @@
 
 **Fix.** Where an earlier run has left a value of the author's, an undo of that run which only removes what it put back counts as the author's own work. So Bob returns. Counting every undo of an undo so would be simpler, but the same command also takes back the operator's other writes.
 
-We tried the same for a group's members. Each has its own version, so the third run's removal sorted before the second run's, and a fourth run took Bob out again. There the second undo stays the last word on Bob, and the group is listed as kept.
+We tried the same for a group's members. Each has its own version, so the third run's removal sorted before the second run's, and a fourth run took Bob out again. There the second undo stays the last word on Bob, so the group has neither him nor Eve, and the undo does not list it. That is open: the script `undo-after-an-undone-undo-empties-a-group` shows it.
 
 **Test.** `SuccessiveUndoTest.aValueThatGaveWayToAnAddedEntryReturnsAfterAnUndoneUndo`.

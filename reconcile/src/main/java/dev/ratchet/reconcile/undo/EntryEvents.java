@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,17 +89,22 @@ record EntryEvents(History history, Query undone, Schema schema) {
         .flatMap(event -> event.values().stream())
         .filter(change -> MemberKind.of(change.attribute()) == null)
         .forEach(change -> found.computeIfAbsent(change.attribute(), _ -> new FoundValues(change)));
-    List<Event> kept = new ArrayList<>();
-    for (Event event : earlier.stream().sorted(Comparator.comparing(Event::stamp)).toList()) {
-      Set<String> taken = new HashSet<>();
+    List<Event> byStamp = earlier.stream().sorted(Comparator.comparing(Event::stamp)).toList();
+    for (Event event : byStamp) {
       for (ValueChange change : event.values()) {
-        if (!(found.get(change.attribute()) instanceof FoundValues values) || values.take(change)) {
-          taken.add(change.attribute());
+        if (found.get(change.attribute()) instanceof FoundValues values) {
+          values.follow(event.stamp(), change);
         }
       }
-      kept.add(with(event, taken::contains));
     }
-    return kept;
+    return byStamp.stream()
+        .map(event ->
+            with(
+                event,
+                name ->
+                    !(found.get(name) instanceof FoundValues values)
+                        || values.counts(event.stamp())))
+        .toList();
   }
 
   private Event with(Event event, Predicate<String> wanted) {

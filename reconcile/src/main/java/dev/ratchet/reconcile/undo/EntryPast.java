@@ -6,6 +6,7 @@ import dev.ratchet.history.AuthorFilter;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.Query;
 import dev.ratchet.history.ValueChange;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Types;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +33,12 @@ final class EntryPast {
 
   /** It holds whoever has deleted or undeleted the entry since. */
   private boolean addedByAuthor;
+
+  /** The author has added it, and nobody else has written the entry itself since. */
+  private boolean authorsAlone;
+
+  /** The author's changes while that was so. They stay if the entry does. */
+  private final Set<Stamp> ofAdd = new HashSet<>();
 
   /** Anyone else's last add, delete or undelete. */
   private @Nullable Event othersLastOfLife;
@@ -134,6 +141,10 @@ final class EntryPast {
     }
     authorsLastVersion = Math.max(authorsLastVersion, event.stamp().version());
     addedByAuthor |= event.kind() == Event.Kind.ADD;
+    authorsAlone |= event.kind() == Event.Kind.ADD;
+    if (authorsAlone) {
+      ofAdd.add(event.stamp());
+    }
     switch (event.kind()) {
       case ADD, DELETE, UNDELETE -> firstOfLife = firstOfLife == null ? event.kind() : firstOfLife;
       case RENAME -> {
@@ -144,7 +155,18 @@ final class EntryPast {
     }
   }
 
+  /** From here on it is as if the entry were older than the span, but for the author's secrets. */
+  private void share() {
+    authorsAlone = false;
+    attributes.values().removeIf(past -> !past.isAuthorsSecret());
+    name = null;
+    renamed = false;
+  }
+
   private void byOther(Event event) {
+    if (authorsAlone && event.kind() != Event.Kind.MEMBERSHIP) {
+      share();
+    }
     switch (event.kind()) {
       case ADD, DELETE, UNDELETE -> {
         firstOfLife = null;
@@ -196,8 +218,14 @@ final class EntryPast {
     return authorsLastVersion;
   }
 
-  boolean wasAddedByAuthor() {
-    return addedByAuthor;
+  boolean isAuthorsAlone() {
+    return authorsAlone;
+  }
+
+  /** Whether the author wrote it only in an added entry that nobody else had changed yet. */
+  boolean isPartOfAdd(AttributePast past) {
+    return authorsAlone
+        || (past.authorsLast() instanceof Event last && ofAdd.contains(last.stamp()));
   }
 
   boolean wouldBeDeleted() {
@@ -223,7 +251,7 @@ final class EntryPast {
 
   /** Null unless the author has renamed it, and nobody since. */
   @Nullable Name formerName() {
-    return renamed && !wasAddedByAuthor() ? name : null;
+    return renamed && !authorsAlone ? name : null;
   }
 
   @Nullable Event renamedBy() {

@@ -55,7 +55,7 @@ record SecretUndo(Subject subject, List<Mod> mods, List<String> left, List<Strin
     return SignInTerms.isSecretFactor(attr.type())
         && subject.stored(attr).isEmpty()
         && !past.wasVoided()
-        && !subject.past().wasAddedByAuthor();
+        && !subject.past().isPartOfAdd(past);
   }
 
   private void voidSecret(Attr attr, List<byte[]> spared) {

@@ -61,7 +61,7 @@ final class UniqueHolders {
     List<Mod> mods = new ArrayList<>();
     for (AttributeType type : types) {
       for (byte[] value : holder.toMake(type, false)) {
-        if (!holder.past().wasAddedByAuthor()
+        if (!holder.past().isAuthorsAlone()
             && wanted.contains(held(holder.entry().id(), type.attr(), value))) {
           mods.add(new Mod(Mod.Kind.DELETE, type.attr(), List.of(value)));
           if (SchemaCheck.refusalOf(holder.entry(), mods) != null) {

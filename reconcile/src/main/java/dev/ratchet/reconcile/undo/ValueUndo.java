@@ -121,7 +121,7 @@ final class ValueUndo {
 
   private void plan(Attr attr, AttributePast past) {
     boolean isSecret = new SecretUndo(subject, mods, left, problems).plan(attr, past);
-    if (subject.past().wasAddedByAuthor()) {
+    if (subject.past().isPartOfAdd(past)) {
       return;
     }
     if (!isSecret) {

@@ -1,9 +1,11 @@
 package dev.ratchet.reconcile.undo;
 
 import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
 import static dev.ratchet.directory.write.fixture.WritableStore.delete;
 import static dev.ratchet.directory.write.fixture.WritableStore.modify;
 import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.directory.write.fixture.WritableStore.rename;
 import static dev.ratchet.directory.write.fixture.WritableStore.unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,6 +80,53 @@ class AddedEntryUndoTest extends UndoFixture {
     undeleteEve(job, id);
     as(admin, modify(EVE, "replace: sn|sn: Adams"));
     assertEveIsKeptWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatTheJobWroteAfterSomeoneElseIsTakenBack(boolean undeleted) {
+    long id = addEve();
+    as(job, modify(EVE, "add: mail|mail: first@h"));
+    if (undeleted) {
+      as(admin, delete(EVE));
+      undeleteEve(admin, id);
+    }
+    as(admin, modify(EVE, "add: mail|mail: right@h|-|replace: nsAccountLock|nsAccountLock: TRUE"));
+    as(job, modify(EVE, "replace: mail|mail: wrong@h|-|replace: nsAccountLock"));
+    assertEveIsKeptWhole();
+    assertThat(east.values(EVE, "mail")).containsExactlyInAnyOrder("first@h", "right@h");
+    assertThat(east.values(EVE, "nsAccountLock")).containsExactly("TRUE");
+  }
+
+  @Test
+  void anUndeletedOneGetsBackTheNameThatItCameBackWith() {
+    as(job, person("uid=first,o=h") + "|title: nurse", rename("uid=first,o=h", "uid=eve", null));
+    long id = east.entry(EVE).id();
+    as(admin, delete(EVE));
+    undeleteEve(admin, id);
+    as(job, rename(EVE, "uid=wrong", null));
+    assertEveIsKeptWhole();
+    assertThat(east.values(EVE, "uid")).containsExactly("eve");
+  }
+
+  @Test
+  void oneThatWasOnlyChangedKeepsItsLastName() {
+    as(job, person("uid=first,o=h") + "|title: nurse");
+    as(admin, modify("uid=first,o=h", "replace: sn|sn: Adams"));
+    as(job, rename("uid=first,o=h", "uid=eve", null));
+    assertEveIsKeptWhole();
+    assertThat(east.values(EVE, "uid")).containsExactly("eve");
+  }
+
+  @Test
+  void anAddedGroupGetsBackTheMembersThatSomeoneElseLeftItWith() {
+    String ward = "cn=ward,o=h";
+    as(job, "dn: " + ward + "|objectClass: groupOfNames|member: " + ANN);
+    as(admin, modify(ward, "add: member|member: " + BOB));
+    as(job, modify(ward, "replace: member|member: " + JOB));
+    assertThat(undo()).noneMatch(line -> line.startsWith("PROBLEM"));
+    assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
+    assertThat(east.values(ward, "member")).containsExactlyInAnyOrder(ANN, BOB);
   }
 
   @Test

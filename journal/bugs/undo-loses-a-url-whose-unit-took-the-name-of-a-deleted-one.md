@@ -1,0 +1,11 @@
+# An undo loses a URL whose unit took the name of a deleted one
+
+**Found by** a model, trying to break the fixes to `undo` on real servers.
+
+**How it shows.** Someone deletes a group's URL for `ou=icu`, deletes that unit, and gives `ou=ward` its name. A job then deletes the URL for the renamed unit. Its undo exits 0, and the URL stays out.
+
+**Cause.** `Meanings.of` compares URLs as they show now. The two have become one value, so the earlier delete counts as a word on the job's URL that the job had not seen.
+
+**Open.** Comparing the entries that a URL is bound to would tell them apart. But an imported URL is bound to none, and must still equal its bound form, or a delete across a cut is undone. That needs the entry that a plain URL named at each event, and was not built.
+
+**Test.** The script `undo-loses-a-url-whose-unit-took-the-name-of-a-deleted-one` is expected to fail.
