@@ -6,6 +6,6 @@
 
 **Cause.** A switch of copies begins a new run, with a new clock. The copy was opened and dated before the gate had told that clock how far the cluster's time is ahead.
 
-**Fix.** The clock is resumed before the copy is opened.
+**Fix.** The clock is resumed before the copy is opened. A start [needs more care](restart-that-mends-a-fast-clock-hides-changes-from-a-poll.md).
 
 **Test.** `FollowerGateTest.theClockOfANewCopyIsResumedBeforeThatHasAGate`, which does not cover the order in `FollowerRun`. We ran the steps above on real servers too.

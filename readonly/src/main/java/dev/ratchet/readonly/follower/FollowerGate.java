@@ -35,7 +35,6 @@ final class FollowerGate {
 
   /**
    * @param continues whether no revert lies between a stored generation token and {@code token}
-   * @param clock already given to {@link #resume}
    */
   FollowerGate(
       Path copy,
@@ -56,15 +55,19 @@ final class FollowerGate {
     if (load(copy) instanceof Saved saved) {
       boolean same = continues.test(saved.token) && saved.place.equals(place);
       caughtUpMillis = saved.caughtUpMillis;
+      clock.resume(saved.leadMillis);
       // A clock that is set back further could make an old copy look fresh.
       suspect = !same || clock.millis() < caughtUpMillis - Permit.CLOCK_SLACK.toMillis();
     }
   }
 
-  /** Comes before the copy is opened, since that dates what it holds. */
-  static void resume(SourceClock clock, Path copy) throws IOException {
+  /**
+   * Opening a copy dates what it holds, and an early date hides that from polls. Unless the lead
+   * was {@code justSaved}, the machine's clock may have been put right since, so the later counts.
+   */
+  static void resumeToOpen(SourceClock clock, Path copy, boolean justSaved) throws IOException {
     if (load(copy) instanceof Saved saved) {
-      clock.resume(saved.leadMillis);
+      clock.resume(justSaved ? saved.leadMillis : Math.max(0, saved.leadMillis));
     }
   }
 

@@ -89,7 +89,7 @@ final class FollowerRun implements Following.Host {
       if (folder == null) {
         return follow(null);
       }
-      FollowerGate.resume(clock, folder.path());
+      FollowerGate.resumeToOpen(clock, folder.path(), switched);
       try (Copy copy = Copy.open(folder, server.setup().store().withClock(clock))) {
         return serve(copy);
       }

@@ -3,6 +3,7 @@ package dev.ratchet.readonly.follower;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's time, as a source last told it. Any thread. */
 final class SourceClock implements InstantSource {
@@ -15,11 +16,20 @@ final class SourceClock implements InstantSource {
     long latest(Told now) {
       return Math.max(byUptime(now.nanos), clusterMillis + now.wallMillis - wallMillis);
     }
+
+    /** Forgets any jump of the wall clock. It keeps {@code nanos}, so no rounding adds up. */
+    Told raisedTo(long leastMillis, Told now) {
+      long ranMillis = byUptime(now.nanos) - clusterMillis;
+      return new Told(
+          Math.max(clusterMillis, leastMillis - ranMillis), now.wallMillis - ranMillis, nanos);
+    }
   }
 
   private final InstantSource wall;
   private volatile Told told;
-  private volatile boolean heard;
+
+  /** As {@link #set} last left it, whatever has been guessed since. */
+  private volatile @Nullable Told heard;
 
   SourceClock() {
     this(InstantSource.system());
@@ -47,15 +57,21 @@ final class SourceClock implements InstantSource {
     Told now = now(clusterMillis);
     long least = clusterMillis + TimeUnit.NANOSECONDS.toMillis(now.nanos - latestNanos);
     long most = clusterMillis + TimeUnit.NANOSECONDS.toMillis(now.nanos - earliestNanos);
-    long own = heard ? told.byUptime(now.nanos) : told.latest(now);
+    long own = heard != null ? told.byUptime(now.nanos) : told.latest(now);
     told = new Told(Math.max(least, Math.min(own, most)), now.wallMillis, now.nanos);
-    heard = true;
+    heard = told;
   }
 
-  /** A source that lacks the time counts only as one more clock, of which the latest is safest. */
+  /**
+   * A source that lacks the time counts only as one more clock, of which the latest is safest. A
+   * time that was told moves ahead only as far as this machine's clock agrees, as after a suspend.
+   */
   void guessed(long guessMillis) {
-    if (!heard && guessMillis > millis()) {
-      told = now(guessMillis);
+    Told now = now(guessMillis);
+    if (heard instanceof Told sure) {
+      told = told.raisedTo(Math.min(guessMillis, sure.latest(now)), now);
+    } else if (guessMillis > told.latest(now)) {
+      told = now;
     }
   }
 
@@ -67,7 +83,7 @@ final class SourceClock implements InstantSource {
   /** Once a source has told it, no jump of the machine's clock moves it. */
   @Override
   public long millis() {
-    return heard ? told.byUptime(System.nanoTime()) : latestMillis();
+    return heard != null ? told.byUptime(System.nanoTime()) : latestMillis();
   }
 
   /** For how long the server may serve. A frozen machine may stop either of its clocks. */

@@ -11,6 +11,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class FollowerGateTest {
   @Test
@@ -42,9 +44,26 @@ final class FollowerGateTest {
     gate.handOverTo(next);
 
     SourceClock resumed = new SourceClock(slow);
-    FollowerGate.resume(resumed, next);
+    FollowerGate.resumeToOpen(resumed, next, /* justSaved= */ true);
     assertThat(resumed.millis()).isGreaterThanOrEqualTo(told);
     assertThat(gate(next, resumed, () -> true).isSuspect()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12,10,false,10,8", "8,8,false,10,10", "12,12,true,10,10"})
+  void aCopyIsNeverOpenedWithAnEarlyTime(
+      long wallDay, long nextWallDay, boolean justSaved, long openDay, long day, @TempDir Path copy)
+      throws IOException {
+    SourceClock clock = SourceClockTest.startedOnDay(wallDay);
+    FollowerGate gate = gate(copy, clock, () -> true);
+    SourceClockTest.tell(clock, Duration.ofDays(10).toMillis());
+    gate.caughtUp();
+
+    SourceClock resumed = SourceClockTest.startedOnDay(nextWallDay);
+    FollowerGate.resumeToOpen(resumed, copy, justSaved);
+    assertThat(Duration.ofMillis(resumed.millis()).toDays()).isEqualTo(openDay);
+    var _ = gate(copy, resumed, () -> true);
+    assertThat(Duration.ofMillis(resumed.millis()).toDays()).isEqualTo(day);
   }
 
   private static FollowerGate gate(Path copy, SourceClock clock, BooleanSupplier permitted)

@@ -59,6 +59,25 @@ final class SourceClockTest {
     assertThat(clock.millis() / DAY).isEqualTo(10);
   }
 
+  /** The first guess may have waited out the suspend. */
+  @ParameterizedTest
+  @CsvSource({"50,8,10", "50,10,10", "50,12,12", "12,12,12", "12,50,12", "8,12,10"})
+  void aGuessMovesItAheadAsFarAsTheMachinesClockAgrees(long wallDay, long guessedDay, long day) {
+    AtomicLong wall = new AtomicLong(10 * DAY);
+    SourceClock clock = new SourceClock(() -> Instant.ofEpochMilli(wall.get()));
+    tell(clock, 10 * DAY);
+    wall.set(wallDay * DAY);
+    for (long guess : new long[] {10, guessedDay, 8}) {
+      clock.guessed(guess * DAY);
+    }
+    assertThat(clock.millis() / DAY).isEqualTo(day);
+    assertThat(clock.latestMillis() / DAY).isEqualTo(day);
+
+    wall.addAndGet(5 * DAY + DAY / 2);
+    assertThat(clock.millis() / DAY).isEqualTo(day);
+    assertThat(clock.latestMillis() / DAY).isEqualTo(day + 5);
+  }
+
   @ParameterizedTest
   @CsvSource({"8,10", "12,12"})
   void beforeThatTheLaterOfTwoGuessesCounts(long guessedDay, long day) {
@@ -72,7 +91,7 @@ final class SourceClockTest {
     clock.set(millis, now, now);
   }
 
-  private static SourceClock startedOnDay(long day) {
+  static SourceClock startedOnDay(long day) {
     return new SourceClock(InstantSource.fixed(Instant.ofEpochMilli(day * DAY)));
   }
 }
