@@ -27,4 +27,18 @@ The same command on 0.6.0 and commit `179b397a`, in turn. The host kept the core
 
 No sign-in failed, and every saved write was kept. This time each new run was slower than each old one, both to a saved write and in write p99: by 0.14 s and by 8 ms at the median. The median sign-in p99 doubled, within the range of the old runs. We have not traced which fixes cost that.
 
+## With the last fixes
+
+The same on 0.6.0 and commit `120aa937`. The host kept the cores waiting for under 1 s in each run.
+
+| | 0.6.0 | With the fixes |
+|---|---|---|
+| From a revert to a saved write, s | 0.93, 1.04, 0.99 | 1.10, 1.07, 1.06 |
+| Sign-in p99, ms | 20, 27, 18 | 53, 18, 27 |
+| Write p50, ms | 3.8, 3.9, 3.8 | 4.4, 4.3, 4.2 |
+| Write p99, ms | 28, 22, 24 | 27, 30, 26 |
+| Processor time of a run, s | 735, 741, 743 | 745, 755, 750 |
+
+No sign-in failed. A comparison just before it, on `bb83c8b1`, gave 1.77, 1.87 and 1.63 s against 2.25, 2.86 and 1.09 s. In five of those six runs the host kept the cores waiting for 88 to 172 s.
+
 The revert at 40M entries has not been timed again. Nor have conditional writes, which are now journaled twice.

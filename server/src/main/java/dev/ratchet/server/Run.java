@@ -323,6 +323,7 @@ final class Run implements Host {
       events.close();
       secrets.close();
       followers.close();
+      twins.close();
       closeHistory();
       security().ifPresent(Security::close);
       writer().ifPresent(Writer::close);

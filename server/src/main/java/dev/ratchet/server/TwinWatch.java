@@ -13,8 +13,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Looks among the configured peers for a cluster that was founded apart under the same credentials.
@@ -26,6 +27,9 @@ final class TwinWatch {
 
   private final Server server;
   private final Run run;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("twin-watch").daemon().factory());
   private volatile List<String> alarms = List.of();
 
   TwinWatch(Server server, Run run) {
@@ -41,15 +45,12 @@ final class TwinWatch {
   void start(PeerNetwork network) {
     network.serve(Topic.FOUNDING, _ -> founding());
     Periodic look = new Periodic("twin-watch", run::isEnding, () -> look(network));
-    Thread.ofPlatform()
-        .name("twin-watch")
-        .daemon()
-        .start(() -> {
-          while (!run.isEnding()) {
-            look.attempt();
-            LockSupport.parkNanos(PAUSE.toNanos());
-          }
-        });
+    var _ = timer.scheduleWithFixedDelay(look::attempt, 0, PAUSE.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  /** A thread that slept on would keep the whole run on the heap. */
+  void close() {
+    timer.shutdown();
   }
 
   private void look(PeerNetwork network) {
