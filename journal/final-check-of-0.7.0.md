@@ -42,6 +42,6 @@ Scale, SASL and TLS, imports, `follow`, client recipes, whole restores, `fork`, 
 | `bbdaed22`, with [narrower excuses](what-the-checks-excuse.md) | 60,000 from 71000000 | 3 stuck after a `reopen`: 71010764, 71024468 and 71048865. The first two show a disk from before it. 71031850 is stuck after the image of a removed server, and 71050018 converges late. |
 | `8e2e1a1f`, with the same core and simulator | 20,000 from 71100000 | 71108231 is stuck after a `reopen`. In 71115511 a server that starts takes the time from one whose pause no clock showed. |
 | The fixes of 71031850 and of [a dropped server](bugs/restarted-server-that-misses-two-of-six-stays-busy.md) | 10,000 from 72000000 | 72006948 is stuck on a disk from before a `reopen`, with or without them. In 72004785 a server stops showing an undelete that only an expired clone holds. `ReadsMoveForward` excuses that, and `ServersReidentify` does not. |
-| `bb83c8b1`, with the same core | 35,000 from 72100000 | In 72116328 a server takes the time from one whose pause no clock showed. 72128177 is an unseen revert in a split site. In 72134900 the others keep failing to copy a server that waits at its gate, as with a disk from before a `reopen`; we did not trace it. All three also fail on `37e5c204`. |
+| `bb83c8b1`, with the same core | 35,000 from 72100000 | In 72116328 a server takes the time from one whose pause no clock showed. 72128177 is an unseen revert in a split site. 72134900 is stuck after a `reopen`: the others keep failing to copy a server that waits at its gate. All three also fail on `37e5c204`. |
 
 The failures that are left are in the [known issues](../docs/known-issues.md). 71031850 [has since been fixed](bugs/two-servers-without-the-time-wait-for-a-mount.md), and 71050018 [traced](bugs/stalling-disks-keep-changing-the-lists.md).
