@@ -11,7 +11,10 @@
     <module>platform</module>
     <module>replication</module>
     <module>schema</module>
+    <module>state</module>
+    <module>store</module>
     <module>directory</module>
+    <module>write</module>
     <module>security</module>
     <module>interop</module>
     <module>history</module>
@@ -27,8 +30,8 @@
     <module>bench</module>
     <module>admin</module>
     <module>cli</module>
-    <module>simulator</module>
-    <module>fuzz</module>
+    <module>testing/simulator</module>
+    <module>testing/fuzz</module>
     <module>system-tests</module>
   </modules>
 

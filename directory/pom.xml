@@ -18,27 +18,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.ratchet</groupId>
-      <artifactId>ratchet-schema</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.ratchet</groupId>
-      <artifactId>ratchet-platform</artifactId>
+      <artifactId>ratchet-store</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>11.8.1</version>
-      <classifier>linux64</classifier>
-    </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.ratchet</groupId>

@@ -32,7 +32,7 @@
               <!-- These tests build on the write path's fixture. A test jar would break builds that skip tests. -->
               <compileSourceRoots>
                 <compileSourceRoot>${project.build.testSourceDirectory}</compileSourceRoot>
-                <compileSourceRoot>${project.basedir}/../directory/src/test/java/dev/ratchet/directory/write/fixture</compileSourceRoot>
+                <compileSourceRoot>${project.basedir}/../write/src/test/java/dev/ratchet/write/fixture</compileSourceRoot>
               </compileSourceRoots>
             </configuration>
           </execution>

@@ -26,13 +26,14 @@ class PackageLayersTest {
 
   @Test
   void theDirectoryIsLayered() {
+    assertEachUsesOnlyEarlierOnes("state.change state");
+    assertEachUsesOnlyEarlierOnes("store.layer store");
     assertEachUsesOnlyEarlierOnes(
-        "directory.change directory.state directory.layer",
-        "directory.storage directory.index directory.tree",
+        "directory.index directory.tree",
         "directory.published directory.entry directory.search",
         "directory.apply directory.upkeep directory.load directory",
-        "directory.audit directory.dynamic directory.recycle directory.sync",
-        "directory.request directory.write");
+        "directory.verify directory.dynamic directory.recycle directory.sync");
+    assertEachUsesOnlyEarlierOnes("write.request write");
   }
 
   @Test

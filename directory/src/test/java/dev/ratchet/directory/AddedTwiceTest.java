@@ -1,13 +1,14 @@
 package dev.ratchet.directory;
 
-import static dev.ratchet.directory.Fixture.add;
-import static dev.ratchet.directory.Fixture.change;
-import static dev.ratchet.directory.Fixture.rename;
+import static dev.ratchet.directory.fixture.Fixture.add;
+import static dev.ratchet.directory.fixture.Fixture.change;
+import static dev.ratchet.directory.fixture.Fixture.rename;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.fixture.Fixture;
 import dev.ratchet.model.Change;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Op;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

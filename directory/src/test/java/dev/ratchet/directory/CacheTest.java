@@ -1,13 +1,14 @@
 package dev.ratchet.directory;
 
-import static dev.ratchet.directory.Fixture.change;
-import static dev.ratchet.directory.Fixture.modify;
-import static dev.ratchet.directory.Fixture.set;
+import static dev.ratchet.directory.fixture.Fixture.change;
+import static dev.ratchet.directory.fixture.Fixture.modify;
+import static dev.ratchet.directory.fixture.Fixture.set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ratchet.directory.storage.Warming;
+import dev.ratchet.directory.fixture.Fixture;
 import dev.ratchet.schema.Types;
+import dev.ratchet.store.Warming;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.RejectedExecutionException;

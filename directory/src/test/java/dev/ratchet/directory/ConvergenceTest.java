@@ -1,16 +1,11 @@
 package dev.ratchet.directory;
 
-import static dev.ratchet.directory.Fixture.bytes;
-import static dev.ratchet.directory.Fixture.set;
+import static dev.ratchet.directory.fixture.Fixture.bytes;
+import static dev.ratchet.directory.fixture.Fixture.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.change.Payload;
-import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.fixture.Fixture;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.model.Change;
@@ -19,6 +14,12 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Payload;
+import dev.ratchet.state.change.Removals;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,15 +1,16 @@
 package dev.ratchet.directory;
 
-import static dev.ratchet.directory.Fixture.add;
-import static dev.ratchet.directory.Fixture.change;
-import static dev.ratchet.directory.Fixture.id;
-import static dev.ratchet.directory.Fixture.member;
-import static dev.ratchet.directory.Fixture.modify;
-import static dev.ratchet.directory.Fixture.set;
+import static dev.ratchet.directory.fixture.Fixture.add;
+import static dev.ratchet.directory.fixture.Fixture.change;
+import static dev.ratchet.directory.fixture.Fixture.id;
+import static dev.ratchet.directory.fixture.Fixture.member;
+import static dev.ratchet.directory.fixture.Fixture.modify;
+import static dev.ratchet.directory.fixture.Fixture.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.fixture.Fixture;
 import dev.ratchet.model.Change;
+import dev.ratchet.state.change.EntryId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

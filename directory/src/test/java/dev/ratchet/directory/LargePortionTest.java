@@ -1,14 +1,16 @@
 package dev.ratchet.directory;
 
-import static dev.ratchet.directory.Fixture.add;
-import static dev.ratchet.directory.Fixture.change;
-import static dev.ratchet.directory.Fixture.id;
+import static dev.ratchet.directory.fixture.Fixture.add;
+import static dev.ratchet.directory.fixture.Fixture.change;
+import static dev.ratchet.directory.fixture.Fixture.id;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.directory.fixture.Blocks;
+import dev.ratchet.directory.fixture.Fixture;
 import dev.ratchet.model.Change;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.store.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

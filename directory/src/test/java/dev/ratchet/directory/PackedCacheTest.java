@@ -1,12 +1,13 @@
 package dev.ratchet.directory;
 
-import static dev.ratchet.directory.Fixture.modify;
-import static dev.ratchet.directory.Fixture.set;
+import static dev.ratchet.directory.fixture.Fixture.modify;
+import static dev.ratchet.directory.fixture.Fixture.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.StoreSettings;
-import dev.ratchet.directory.storage.Warming;
+import dev.ratchet.directory.fixture.Fixture;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.StoreSettings;
+import dev.ratchet.store.Warming;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

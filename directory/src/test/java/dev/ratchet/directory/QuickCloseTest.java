@@ -3,8 +3,9 @@ package dev.ratchet.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ratchet.directory.storage.BaseTables;
-import dev.ratchet.directory.storage.StoreCheck;
+import dev.ratchet.directory.fixture.Fixture;
+import dev.ratchet.store.BaseTables;
+import dev.ratchet.store.StoreCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,13 +1,10 @@
 package dev.ratchet.directory;
 
-import static dev.ratchet.directory.Fixture.set;
+import static dev.ratchet.directory.fixture.Fixture.set;
 
 import com.github.luben.zstd.Zstd;
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.fixture.Fixture;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.model.ByteReader;
@@ -17,6 +14,10 @@ import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.ChangeCodec;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Payload;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

@@ -1,20 +1,21 @@
 package dev.ratchet.directory;
 
-import static dev.ratchet.directory.Fixture.modify;
-import static dev.ratchet.directory.Fixture.set;
+import static dev.ratchet.directory.fixture.Fixture.modify;
+import static dev.ratchet.directory.fixture.Fixture.set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.storage.BaseTables;
-import dev.ratchet.directory.storage.DamagedStoreException;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.directory.storage.LevelShape;
-import dev.ratchet.directory.storage.StoreCheck;
-import dev.ratchet.directory.storage.TableSplice;
+import dev.ratchet.directory.fixture.Fixture;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.store.BaseTables;
+import dev.ratchet.store.DamagedStoreException;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Keys;
+import dev.ratchet.store.LevelShape;
+import dev.ratchet.store.StoreCheck;
+import dev.ratchet.store.TableSplice;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;

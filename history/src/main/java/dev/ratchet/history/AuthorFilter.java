@@ -1,7 +1,7 @@
 package dev.ratchet.history;
 
-import dev.ratchet.directory.change.Author;
-import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.state.change.Author;
+import dev.ratchet.state.change.EntryId;
 
 /**
  * One account, or one person who runs commands with the cluster's secret.

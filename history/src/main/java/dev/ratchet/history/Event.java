@@ -1,11 +1,11 @@
 package dev.ratchet.history;
 
-import dev.ratchet.directory.change.Author;
-import dev.ratchet.directory.change.Name;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.state.change.Author;
+import dev.ratchet.state.change.Name;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

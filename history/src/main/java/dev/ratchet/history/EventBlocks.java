@@ -1,9 +1,9 @@
 package dev.ratchet.history;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.RunId;
+import dev.ratchet.state.change.EntryId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;

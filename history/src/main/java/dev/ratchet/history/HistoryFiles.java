@@ -1,6 +1,6 @@
 package dev.ratchet.history;
 
-import dev.ratchet.directory.storage.StoreClosedException;
+import dev.ratchet.store.StoreClosedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

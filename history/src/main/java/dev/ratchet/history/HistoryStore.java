@@ -1,17 +1,17 @@
 package dev.ratchet.history;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Payload;
-import dev.ratchet.directory.change.PlainOp;
-import dev.ratchet.directory.change.Provenance;
-import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Payload;
+import dev.ratchet.state.change.PlainOp;
+import dev.ratchet.state.change.Provenance;
+import dev.ratchet.store.StoreClosedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

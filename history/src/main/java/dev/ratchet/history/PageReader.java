@@ -1,7 +1,7 @@
 package dev.ratchet.history;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;

@@ -1,8 +1,8 @@
 package dev.ratchet.history;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.state.change.EntryId;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,15 +2,15 @@ package dev.ratchet.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.Author;
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.change.Payload;
-import dev.ratchet.directory.change.Provenance;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.change.Author;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Payload;
+import dev.ratchet.state.change.Provenance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,8 +3,6 @@ package dev.ratchet.readonly;
 import static dev.ratchet.readonly.Hospital.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.request.WriteGuard;
-import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.follower.FollowerState;
 import dev.ratchet.readonly.link.Credential;
@@ -14,6 +12,8 @@ import dev.ratchet.readonly.source.KnownFollowers;
 import dev.ratchet.readonly.source.NewEnrolment;
 import dev.ratchet.readonly.source.Removal;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.write.request.WriteGuard;
+import dev.ratchet.write.request.WriteOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package dev.ratchet.security;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.security.audit.AuditLog;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.signin.BindResult;
+import dev.ratchet.write.request.WriteResult;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;

@@ -2,7 +2,6 @@ package dev.ratchet.security;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.security.password.ServiceKeytab;
 import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.policy.Configuration;
@@ -13,6 +12,7 @@ import dev.ratchet.security.signin.BindResult;
 import dev.ratchet.security.signin.KerberosExchange;
 import dev.ratchet.security.signin.Vouchers;
 import dev.ratchet.security.signin.Vouchers.Vouched;
+import dev.ratchet.write.request.Refusal;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;

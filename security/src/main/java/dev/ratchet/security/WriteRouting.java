@@ -1,18 +1,18 @@
 package dev.ratchet.security;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.ServerWrite;
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.request.WriteResult;
-import dev.ratchet.directory.write.SignInNames;
-import dev.ratchet.directory.write.Writer;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.signin.GraceSignIns;
+import dev.ratchet.write.SignInNames;
+import dev.ratchet.write.Writer;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.ServerWrite;
+import dev.ratchet.write.request.WriteOptions;
+import dev.ratchet.write.request.WriteResult;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;

@@ -1,19 +1,19 @@
 package dev.ratchet.security;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
-import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
-import static dev.ratchet.directory.write.fixture.WritableStore.delete;
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
-import static dev.ratchet.directory.write.fixture.WritableStore.person;
-import static dev.ratchet.directory.write.fixture.WritableStore.rename;
-import static dev.ratchet.directory.write.fixture.WritableStore.unit;
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.CAT;
+import static dev.ratchet.write.fixture.WritableStore.delete;
+import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.rename;
+import static dev.ratchet.write.fixture.WritableStore.unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.model.Format;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.write.request.WriteOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

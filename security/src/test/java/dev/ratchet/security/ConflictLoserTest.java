@@ -1,7 +1,7 @@
 package dev.ratchet.security;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.person;
-import static dev.ratchet.directory.write.fixture.WritableStore.rename;
+import static dev.ratchet.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.rename;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

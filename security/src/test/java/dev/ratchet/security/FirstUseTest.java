@@ -2,15 +2,15 @@ package dev.ratchet.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.write.FirstUse;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.SettingEntries;
 import dev.ratchet.security.signin.OldDirectory;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.write.FirstUse;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.WriteOptions;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.request.WriteResult;
-import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.signin.BindResult;
+import dev.ratchet.write.fixture.WritableStore;
+import dev.ratchet.write.request.WriteOptions;
+import dev.ratchet.write.request.WriteResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;

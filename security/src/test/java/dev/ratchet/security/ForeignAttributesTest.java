@@ -1,10 +1,10 @@
 package dev.ratchet.security;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.ADMIN;
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
-import static dev.ratchet.directory.write.fixture.WritableStore.hash;
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
-import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.ADMIN;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.hash;
+import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.security.policy.Caller;

@@ -1,20 +1,20 @@
 package dev.ratchet.security;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
-import static dev.ratchet.directory.write.fixture.WritableStore.hash;
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
-import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.hash;
+import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.person;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.WriteOptions;
 import java.util.Base64;
 import java.util.List;
 import javax.crypto.SecretKeyFactory;

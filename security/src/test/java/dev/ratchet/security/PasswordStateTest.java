@@ -1,17 +1,17 @@
 package dev.ratchet.security;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
-import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
-import static dev.ratchet.directory.write.fixture.WritableStore.hash;
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.CAT;
+import static dev.ratchet.write.fixture.WritableStore.hash;
+import static dev.ratchet.write.fixture.WritableStore.modify;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.request.Requester;
 import dev.ratchet.security.access.PasswordResult;
 import dev.ratchet.security.hashing.Passwords;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.write.request.Requester;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

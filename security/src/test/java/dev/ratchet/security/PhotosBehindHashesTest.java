@@ -1,15 +1,15 @@
 package dev.ratchet.security;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
-import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.person;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.write.fixture.SmallHeap;
 import dev.ratchet.security.policy.Account;
+import dev.ratchet.write.fixture.SmallHeap;
+import dev.ratchet.write.request.WriteOptions;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;

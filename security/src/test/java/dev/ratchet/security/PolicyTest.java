@@ -1,21 +1,21 @@
 package dev.ratchet.security;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.ADMIN;
-import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
-import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
-import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
-import static dev.ratchet.directory.write.fixture.WritableStore.hash;
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.ADMIN;
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.CAT;
+import static dev.ratchet.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.write.fixture.WritableStore.hash;
+import static dev.ratchet.write.fixture.WritableStore.modify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.PolicyError;
-import dev.ratchet.directory.request.Requester;
 import dev.ratchet.security.access.PasswordResult;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.PolicyState;
+import dev.ratchet.write.request.PolicyError;
+import dev.ratchet.write.request.Requester;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,7 +1,7 @@
 package dev.ratchet.security;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
-import static dev.ratchet.directory.write.fixture.WritableStore.hash;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.hash;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;

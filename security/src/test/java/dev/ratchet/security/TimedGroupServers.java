@@ -1,12 +1,12 @@
 package dev.ratchet.security;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.write.fixture.WritableStore.modify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.schema.Times;
+import dev.ratchet.write.request.WriteOptions;
 import java.time.Instant;
 import java.util.List;
 

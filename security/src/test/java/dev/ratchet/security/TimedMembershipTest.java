@@ -1,18 +1,18 @@
 package dev.ratchet.security;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
-import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
-import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
-import static dev.ratchet.directory.write.fixture.WritableStore.rename;
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.CAT;
+import static dev.ratchet.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.rename;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Times;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.write.fixture.WritableStore;
+import dev.ratchet.write.request.WriteOptions;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;

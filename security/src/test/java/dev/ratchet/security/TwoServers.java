@@ -1,14 +1,14 @@
 package dev.ratchet.security;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.modify;
 
 import com.unboundid.ldif.LDIFReader;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.write.fixture.WritableStore;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.WriteOptions;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;

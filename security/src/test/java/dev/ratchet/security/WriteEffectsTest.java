@@ -1,21 +1,21 @@
 package dev.ratchet.security;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
-import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
-import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
-import static dev.ratchet.directory.write.fixture.WritableStore.delete;
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
-import static dev.ratchet.directory.write.fixture.WritableStore.person;
-import static dev.ratchet.directory.write.fixture.WritableStore.rename;
-import static dev.ratchet.directory.write.fixture.WritableStore.unit;
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.CAT;
+import static dev.ratchet.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.write.fixture.WritableStore.delete;
+import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.rename;
+import static dev.ratchet.write.fixture.WritableStore.unit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.schema.Definitions;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.write.request.WriteOptions;
+import dev.ratchet.write.request.WriteResult;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.directory.upkeep.Pace;
 import dev.ratchet.directory.upkeep.Prefetch;
 import dev.ratchet.model.ByteReader;
@@ -14,6 +13,7 @@ import dev.ratchet.peer.Topic;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.server.config.Setting;
+import dev.ratchet.store.StoreClosedException;
 import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
 import java.lang.System.Logger.Level;

@@ -1,8 +1,8 @@
 package dev.ratchet.server;
 
-import dev.ratchet.directory.write.Writer;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
+import dev.ratchet.write.Writer;
 import java.lang.System.Logger.Level;
 import java.util.Arrays;
 import java.util.Objects;

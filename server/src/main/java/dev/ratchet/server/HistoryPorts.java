@@ -1,13 +1,13 @@
 package dev.ratchet.server;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.Journal;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.history.HistoryService;
+import dev.ratchet.store.StoreClosedException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;

@@ -1,7 +1,6 @@
 package dev.ratchet.server;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.write.Writer;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.peer.PeerNetwork;
@@ -33,6 +32,7 @@ import dev.ratchet.transfer.seed.Seeding;
 import dev.ratchet.transfer.storage.Damage;
 import dev.ratchet.transfer.storage.DamagedData;
 import dev.ratchet.transfer.storage.Storage;
+import dev.ratchet.write.Writer;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Instant;

@@ -1,7 +1,6 @@
 package dev.ratchet.server;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.write.Writer;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.ldap.LdapServer;
@@ -24,6 +23,7 @@ import dev.ratchet.server.setup.Setup;
 import dev.ratchet.server.token.GenerationToken;
 import dev.ratchet.server.warmup.WarmUp;
 import dev.ratchet.transfer.storage.Storage;
+import dev.ratchet.write.Writer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -1,13 +1,13 @@
 package dev.ratchet.server;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.write.Writer;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.Journal;
 import dev.ratchet.security.Security;
+import dev.ratchet.write.Writer;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

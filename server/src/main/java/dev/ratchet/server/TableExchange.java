@@ -2,13 +2,13 @@ package dev.ratchet.server;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import dev.ratchet.directory.storage.StoreCheck;
-import dev.ratchet.directory.storage.TableSplice;
 import dev.ratchet.disk.BadPages;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
+import dev.ratchet.store.StoreCheck;
+import dev.ratchet.store.TableSplice;
 import dev.ratchet.transfer.repair.TableDonors;
 import dev.ratchet.transfer.seed.SeedCopy;
 import dev.ratchet.transfer.storage.DamagedData;

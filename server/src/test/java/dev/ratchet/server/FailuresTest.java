@@ -2,10 +2,10 @@ package dev.ratchet.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.storage.DamagedStoreException;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.NewerFormatException;
 import dev.ratchet.platform.Failures;
+import dev.ratchet.store.DamagedStoreException;
 import dev.ratchet.transfer.storage.Damage;
 import java.io.IOException;
 import java.io.UncheckedIOException;

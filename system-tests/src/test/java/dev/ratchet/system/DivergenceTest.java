@@ -4,11 +4,11 @@ import static dev.ratchet.system.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.lab.Disks;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.store.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

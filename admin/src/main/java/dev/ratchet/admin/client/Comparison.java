@@ -5,7 +5,7 @@ import dev.ratchet.admin.api.Messages.Ids;
 import dev.ratchet.admin.api.Messages.Names;
 import dev.ratchet.admin.api.Messages.RowsRequest;
 import dev.ratchet.admin.api.Slice;
-import dev.ratchet.directory.audit.KeySample;
+import dev.ratchet.directory.verify.KeySample;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;

@@ -10,13 +10,13 @@ import dev.ratchet.admin.api.Messages.Settlement;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.directory.tree.Place;
-import dev.ratchet.directory.write.FirstUse;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.write.FirstUse;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.WriteOptions;
+import dev.ratchet.write.request.WriteResult;
 
 /** An operator's single writes: one given as LDIF, or one that settles a conflict. */
 public record Edits(Directory directory, OperatorWrites writes) {

@@ -1,7 +1,7 @@
 package dev.ratchet.admin.http;
 
 import dev.ratchet.admin.http.HttpPort.Lane;
-import dev.ratchet.directory.write.Pauses;
+import dev.ratchet.write.Pauses;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;

@@ -1,8 +1,8 @@
 package dev.ratchet.admin.http;
 
-import dev.ratchet.directory.request.Refusal;
-import dev.ratchet.directory.request.Requester;
-import dev.ratchet.directory.write.Pauses;
+import dev.ratchet.write.Pauses;
+import dev.ratchet.write.request.Refusal;
+import dev.ratchet.write.request.Requester;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -1,7 +1,7 @@
 package dev.ratchet.admin.status;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.audit.ConflictReport;
+import dev.ratchet.directory.verify.ConflictReport;
 import dev.ratchet.security.policy.Configuration;
 import java.lang.System.Logger.Level;
 import java.util.stream.Stream;

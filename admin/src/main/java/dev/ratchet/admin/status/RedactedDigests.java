@@ -3,7 +3,7 @@ package dev.ratchet.admin.status;
 import dev.ratchet.admin.api.Messages.Ids;
 import dev.ratchet.admin.api.Messages.RowsRequest;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.audit.KeySample;
+import dev.ratchet.directory.verify.KeySample;
 import dev.ratchet.model.Format;
 import dev.ratchet.platform.Json;
 import dev.ratchet.readonly.source.Redaction;

@@ -1,12 +1,12 @@
 package dev.ratchet.admin.console;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.write.fixture.WritableStore.modify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.admin.api.Messages.EntryView;
-import dev.ratchet.directory.write.fixture.SmallHeap;
-import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.write.fixture.SmallHeap;
+import dev.ratchet.write.fixture.WritableStore;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.concurrent.Callable;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.admin.http.HttpPort.Lane;
-import dev.ratchet.directory.write.Pauses;
+import dev.ratchet.write.Pauses;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;

@@ -2,19 +2,19 @@ package dev.ratchet.directory.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.NameSpans;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.index.UpperRdns;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.FormerNames;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

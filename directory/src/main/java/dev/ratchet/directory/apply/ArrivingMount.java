@@ -1,7 +1,7 @@
 package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.apply.LayerExchange.Incoming;
-import dev.ratchet.directory.storage.LayerFolder;
+import dev.ratchet.store.LayerFolder;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;

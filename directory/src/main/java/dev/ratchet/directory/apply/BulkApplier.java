@@ -2,14 +2,14 @@ package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.Layer;
-import dev.ratchet.directory.storage.LayerBuilder;
-import dev.ratchet.directory.storage.StoreClosedException;
-import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.model.Invariant;
 import dev.ratchet.model.LayerHead;
+import dev.ratchet.store.Layer;
+import dev.ratchet.store.LayerBuilder;
+import dev.ratchet.store.StoreClosedException;
+import dev.ratchet.store.StoreSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

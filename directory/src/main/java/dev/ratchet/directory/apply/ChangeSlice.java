@@ -1,8 +1,8 @@
 package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.index.Catalog;
-import dev.ratchet.directory.storage.LayerBuilder;
 import dev.ratchet.model.Change;
+import dev.ratchet.store.LayerBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

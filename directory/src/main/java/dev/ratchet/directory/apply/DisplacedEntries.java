@@ -1,18 +1,18 @@
 package dev.ratchet.directory.apply;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.published.SyncFloor;
-import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.Anomalies;
 import dev.ratchet.directory.tree.HiddenTrees;
 import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Name;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;

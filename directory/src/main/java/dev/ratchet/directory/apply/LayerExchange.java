@@ -1,12 +1,12 @@
 package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.HeldLayers;
-import dev.ratchet.directory.storage.LayerStack;
-import dev.ratchet.directory.storage.StoreCheck;
-import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.RunId;
+import dev.ratchet.store.HeldLayers;
+import dev.ratchet.store.LayerStack;
+import dev.ratchet.store.StoreCheck;
+import dev.ratchet.store.StoreClosedException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.StoreClosedException;
-import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.LayerHead;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.StoreClosedException;
+import dev.ratchet.store.StoreSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;

@@ -1,10 +1,10 @@
 package dev.ratchet.directory.apply;
 
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.index.Catalog;
-import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.model.Change;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Payload;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

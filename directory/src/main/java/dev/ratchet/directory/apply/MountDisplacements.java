@@ -1,13 +1,13 @@
 package dev.ratchet.directory.apply;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.EntryEvent;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.HiddenTrees;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.EntryEvent;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

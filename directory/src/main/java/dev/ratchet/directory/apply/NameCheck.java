@@ -1,15 +1,15 @@
 package dev.ratchet.directory.apply;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.state.StateCodec;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.Anomalies;
 import dev.ratchet.model.ByteReader;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.StateCodec;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

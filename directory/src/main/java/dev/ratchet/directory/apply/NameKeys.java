@@ -1,15 +1,15 @@
 package dev.ratchet.directory.apply;
 
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.index.Postings;
 import dev.ratchet.directory.index.UpperRdns;
-import dev.ratchet.directory.state.NamedMember;
-import dev.ratchet.directory.state.Spellings;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.state.NamedMember;
+import dev.ratchet.state.Spellings;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.state.change.Name;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.KeyValueBatch;
+import dev.ratchet.store.Keys;
 import java.util.function.Consumer;
 
 /** The keys of a claim to a name, and of a member value that is kept as a name. */

@@ -1,6 +1,6 @@
 package dev.ratchet.directory.apply;
 
-import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.store.Ids;
 import java.util.ArrayList;
 import java.util.List;
 

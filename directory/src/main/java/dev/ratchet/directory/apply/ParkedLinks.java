@@ -1,14 +1,14 @@
 package dev.ratchet.directory.apply;
 
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.state.MemberLink;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.state.MemberLink;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.KeyValueBatch;
+import dev.ratchet.store.Keys;
 import java.util.function.BiConsumer;
 
 /**

@@ -1,8 +1,8 @@
 package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.published.SyncFloor;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.KeyValueBatch;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.KeyValueBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

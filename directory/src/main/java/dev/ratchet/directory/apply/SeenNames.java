@@ -1,6 +1,6 @@
 package dev.ratchet.directory.apply;
 
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.store.Keys;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**

@@ -1,15 +1,15 @@
 package dev.ratchet.directory.apply;
 
-import dev.ratchet.directory.change.ChangeSize;
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.change.Payload;
-import dev.ratchet.directory.change.PlainOp;
 import dev.ratchet.directory.index.Catalog;
-import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.directory.state.MemberLink;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.Change;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.state.MemberLink;
+import dev.ratchet.state.change.ChangeSize;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Payload;
+import dev.ratchet.state.change.PlainOp;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

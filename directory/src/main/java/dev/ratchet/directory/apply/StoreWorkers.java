@@ -1,6 +1,6 @@
 package dev.ratchet.directory.apply;
 
-import dev.ratchet.directory.storage.StoreClosedException;
+import dev.ratchet.store.StoreClosedException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;

@@ -1,10 +1,10 @@
 package dev.ratchet.directory.dynamic;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.EntriesOfClass;
-import dev.ratchet.directory.storage.RowWatch;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.RowWatch;
 import java.util.Collection;
 import java.util.Optional;
 

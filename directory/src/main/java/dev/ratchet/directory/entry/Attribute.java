@@ -1,8 +1,8 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.state.Ber;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.ValueTest;
+import dev.ratchet.state.Ber;
 import java.util.List;
 
 /** An attribute with at least one value, as a range of bytes that a response can copy. */

@@ -2,9 +2,9 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.state.LaterLockout;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.LaterLockout;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the values that bar an account. */

@@ -2,10 +2,10 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.state.change.EntryId;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

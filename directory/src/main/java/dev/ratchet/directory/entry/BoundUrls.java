@@ -2,11 +2,11 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.change.EntryId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;

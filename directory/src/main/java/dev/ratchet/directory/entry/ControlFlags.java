@@ -2,7 +2,7 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.state.AttributeState;
+import dev.ratchet.state.AttributeState;
 import java.util.List;
 import java.util.regex.Pattern;
 

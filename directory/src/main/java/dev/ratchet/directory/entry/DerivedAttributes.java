@@ -2,15 +2,15 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.published.Dependence;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.ObjectClass;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.store.Keys;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;

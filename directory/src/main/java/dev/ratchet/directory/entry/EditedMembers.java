@@ -2,13 +2,13 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.published.MemberList;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

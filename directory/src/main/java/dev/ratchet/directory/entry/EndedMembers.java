@@ -2,9 +2,9 @@ package dev.ratchet.directory.entry;
 
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.published.TimedGroups;
-import dev.ratchet.directory.state.GroupEnds;
-import dev.ratchet.directory.state.MemberEnd;
 import dev.ratchet.schema.Times;
+import dev.ratchet.state.GroupEnds;
+import dev.ratchet.state.MemberEnd;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Map;

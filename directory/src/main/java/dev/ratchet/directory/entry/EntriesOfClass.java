@@ -2,10 +2,10 @@ package dev.ratchet.directory.entry;
 
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;

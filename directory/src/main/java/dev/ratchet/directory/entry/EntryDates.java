@@ -1,11 +1,11 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.published.SyncFloor;
-import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.directory.tree.Place;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.change.EntryId;
 import java.util.function.ToLongFunction;
 
 /**

@@ -1,14 +1,14 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.published.BatchLock;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.storage.ReadLimit;
 import dev.ratchet.directory.tree.Tree;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.store.ReadLimit;
 import java.lang.ref.SoftReference;
 import java.util.EnumMap;
 import java.util.HashMap;

@@ -1,17 +1,17 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.published.Dependence;
-import dev.ratchet.directory.state.Ber;
-import dev.ratchet.directory.state.LaterLockout;
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.ValueTest;
 import dev.ratchet.schema.View;
+import dev.ratchet.state.Ber;
+import dev.ratchet.state.LaterLockout;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.store.Ids;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,12 +1,12 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.state.AttributeState;
-import dev.ratchet.directory.state.MemberLink;
-import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.AttributeState;
+import dev.ratchet.state.MemberLink;
+import dev.ratchet.state.StampedValues;
+import dev.ratchet.state.change.MemberKind;
 import java.util.Objects;
 import java.util.function.Consumer;
 

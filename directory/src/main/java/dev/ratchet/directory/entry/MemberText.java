@@ -1,10 +1,10 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.state.NamedMember;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.state.NamedMember;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

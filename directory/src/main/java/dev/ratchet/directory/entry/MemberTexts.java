@@ -2,11 +2,11 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.state.change.Removals;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Keys;
 import java.util.Arrays;
 
 /**

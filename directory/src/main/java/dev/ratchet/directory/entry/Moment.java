@@ -1,9 +1,9 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.published.StoreHistory;
-import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.Ids;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,10 +2,7 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.state.Row;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.directory.tree.NameClaims;
 import dev.ratchet.directory.tree.Tree;
@@ -13,6 +10,9 @@ import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Name;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,14 +2,14 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.index.Index;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

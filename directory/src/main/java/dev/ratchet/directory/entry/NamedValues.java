@@ -2,14 +2,14 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.Catalog;
-import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.StampedValues;
+import dev.ratchet.state.change.EntryId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

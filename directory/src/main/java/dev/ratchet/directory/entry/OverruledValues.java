@@ -1,17 +1,17 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.state.AttributeState;
-import dev.ratchet.directory.state.RemovedValues;
-import dev.ratchet.directory.state.Spellings;
-import dev.ratchet.directory.state.StampedValues;
-import dev.ratchet.directory.state.StampedValues.Element;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.AttributeState;
+import dev.ratchet.state.RemovedValues;
+import dev.ratchet.state.Spellings;
+import dev.ratchet.state.StampedValues;
+import dev.ratchet.state.StampedValues.Element;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.Removals;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

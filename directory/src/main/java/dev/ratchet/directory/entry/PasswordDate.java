@@ -1,7 +1,7 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.change.Edit;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.Edit;
 import java.util.List;
 
 /**

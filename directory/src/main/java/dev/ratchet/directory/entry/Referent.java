@@ -1,6 +1,6 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.state.change.EntryId;
 
 /**
  * What a stored value that names an entry amounts to now.

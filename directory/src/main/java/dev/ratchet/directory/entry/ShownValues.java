@@ -1,19 +1,19 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.Name;
-import dev.ratchet.directory.state.AttributeState;
-import dev.ratchet.directory.state.Ber;
-import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.directory.state.LaterLockout;
-import dev.ratchet.directory.state.Spellings;
-import dev.ratchet.directory.state.StampedValues;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.AttributeState;
+import dev.ratchet.state.Ber;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.state.LaterLockout;
+import dev.ratchet.state.Spellings;
+import dev.ratchet.state.StampedValues;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.Name;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;

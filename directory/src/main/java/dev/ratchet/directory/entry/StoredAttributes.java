@@ -2,11 +2,11 @@ package dev.ratchet.directory.entry;
 
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.StrayReferences;
-import dev.ratchet.directory.state.Ber;
-import dev.ratchet.directory.state.LaterLockout;
-import dev.ratchet.directory.state.Row;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.Ber;
+import dev.ratchet.state.LaterLockout;
+import dev.ratchet.state.Row;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,13 +1,13 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.published.EndedTexts;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.state.NamedMember;
-import dev.ratchet.directory.state.Spellings;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.state.NamedMember;
+import dev.ratchet.state.Spellings;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

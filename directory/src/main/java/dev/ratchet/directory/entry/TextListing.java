@@ -2,14 +2,14 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.published.StoreHistory;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.state.change.Removals;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Ids;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

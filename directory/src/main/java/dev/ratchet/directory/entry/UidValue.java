@@ -2,10 +2,10 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.store.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -2,10 +2,10 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.Removals;
-import dev.ratchet.directory.state.StampedValues;
-import dev.ratchet.directory.state.StampedValues.Element;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.StampedValues;
+import dev.ratchet.state.StampedValues.Element;
+import dev.ratchet.state.change.Removals;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;

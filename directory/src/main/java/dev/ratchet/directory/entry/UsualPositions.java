@@ -1,9 +1,9 @@
 package dev.ratchet.directory.entry;
 
 import dev.ratchet.directory.index.Catalog;
-import dev.ratchet.directory.state.Ber;
-import dev.ratchet.directory.state.Row;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.state.Ber;
+import dev.ratchet.state.Row;
 
 /**
  * Where among an entry's attributes each type last satisfied an equality filter. The entries that

@@ -2,11 +2,6 @@ package dev.ratchet.directory.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.state.Ber;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.directory.storage.Sections;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Attr;
@@ -14,6 +9,11 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.MatchingRule;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.Ber;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Keys;
+import dev.ratchet.store.Sections;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

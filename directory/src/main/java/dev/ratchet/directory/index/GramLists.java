@@ -1,8 +1,8 @@
 package dev.ratchet.directory.index;
 
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.store.Ids;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 

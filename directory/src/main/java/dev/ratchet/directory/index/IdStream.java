@@ -1,7 +1,7 @@
 package dev.ratchet.directory.index;
 
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Ids;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,12 +1,12 @@
 package dev.ratchet.directory.index;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Name;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Invisibles;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Name;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Keys;
 import java.util.function.Consumer;
 
 /**

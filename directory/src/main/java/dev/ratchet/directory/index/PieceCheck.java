@@ -1,13 +1,13 @@
 package dev.ratchet.directory.index;
 
-import dev.ratchet.directory.state.Ber;
-import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.IndexedValue;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
+import dev.ratchet.state.Ber;
+import dev.ratchet.state.Row;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.IndexedValue;
+import dev.ratchet.store.Keys;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

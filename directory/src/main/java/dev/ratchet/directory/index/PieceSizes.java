@@ -2,11 +2,11 @@ package dev.ratchet.directory.index;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.KeyValue;
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.KeyValue;
+import dev.ratchet.store.Keys;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package dev.ratchet.directory.index;
 
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.model.ByteReader;
+import dev.ratchet.store.Ids;
 import java.util.Arrays;
 
 /** Some IDs of one range of a substring list, as bits. Lists are matched without being decoded. */

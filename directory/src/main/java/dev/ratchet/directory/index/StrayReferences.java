@@ -2,13 +2,13 @@ package dev.ratchet.directory.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.state.Ber;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.Ber;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,10 +2,10 @@ package dev.ratchet.directory.index;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.store.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

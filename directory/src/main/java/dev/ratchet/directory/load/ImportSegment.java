@@ -5,11 +5,11 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.directory.state.MemberLink;
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.model.ByteReader;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.state.MemberLink;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.store.Ids;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,8 +1,8 @@
 package dev.ratchet.directory.load;
 
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.directory.storage.MergedRuns;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Keys;
+import dev.ratchet.store.MergedRuns;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

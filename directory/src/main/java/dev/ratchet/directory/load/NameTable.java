@@ -1,9 +1,9 @@
 package dev.ratchet.directory.load;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.model.Sha256;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.change.EntryId;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;

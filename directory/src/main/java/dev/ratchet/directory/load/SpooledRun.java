@@ -1,10 +1,10 @@
 package dev.ratchet.directory.load;
 
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.KeyOrder;
-import dev.ratchet.directory.storage.SortedRun;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.KeyOrder;
+import dev.ratchet.store.SortedRun;
 import java.util.Arrays;
 
 /**

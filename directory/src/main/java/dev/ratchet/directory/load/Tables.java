@@ -1,8 +1,8 @@
 package dev.ratchet.directory.load;
 
-import dev.ratchet.directory.storage.BaseTables;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.TableWriter;
+import dev.ratchet.store.BaseTables;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.TableWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

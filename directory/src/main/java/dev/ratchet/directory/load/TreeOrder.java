@@ -1,10 +1,10 @@
 package dev.ratchet.directory.load;
 
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Keys;
 import java.io.IOException;
 import java.nio.file.Path;
 

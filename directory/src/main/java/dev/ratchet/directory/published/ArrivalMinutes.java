@@ -1,9 +1,9 @@
 package dev.ratchet.directory.published;
 
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.KeyValueBatch;
+import dev.ratchet.store.Keys;
 
 /**
  * What this server's clock said as each stretch of the journal arrived, to the minute. It turns a

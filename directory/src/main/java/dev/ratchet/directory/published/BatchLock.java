@@ -1,7 +1,7 @@
 package dev.ratchet.directory.published;
 
-import dev.ratchet.directory.storage.ReadLimit;
-import dev.ratchet.directory.storage.StoreClosedException;
+import dev.ratchet.store.ReadLimit;
+import dev.ratchet.store.StoreClosedException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;

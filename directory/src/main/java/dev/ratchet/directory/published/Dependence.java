@@ -1,6 +1,6 @@
 package dev.ratchet.directory.published;
 
-import dev.ratchet.directory.storage.RowWatch;
+import dev.ratchet.store.RowWatch;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.ratchet.directory.published;
 
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.store.Keys;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;

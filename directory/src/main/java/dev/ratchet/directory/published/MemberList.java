@@ -2,10 +2,10 @@ package dev.ratchet.directory.published;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.state.Ber;
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.state.Ber;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.Ids;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package dev.ratchet.directory.published;
 
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.index.IdStream;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,13 +1,13 @@
 package dev.ratchet.directory.published;
 
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.state.RowSummaries;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.RowSummaries;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Ids;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;

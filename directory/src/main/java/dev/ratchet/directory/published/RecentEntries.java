@@ -1,6 +1,6 @@
 package dev.ratchet.directory.published;
 
-import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.store.Ids;
 import org.jspecify.annotations.Nullable;
 
 /** A ring of the entries that the latest changes touched, each with a tag. */

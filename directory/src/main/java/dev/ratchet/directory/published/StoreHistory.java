@@ -1,6 +1,6 @@
 package dev.ratchet.directory.published;
 
-import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.store.Ids;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package dev.ratchet.directory.published;
 
-import dev.ratchet.directory.change.MemberKind;
+import dev.ratchet.state.change.MemberKind;
 import java.util.List;
 
 /**

@@ -1,6 +1,6 @@
 package dev.ratchet.directory.published;
 
-import dev.ratchet.directory.state.GroupEnds;
+import dev.ratchet.state.GroupEnds;
 import java.util.Set;
 
 /** The groups whose memberships have ends, and the time that those go by. Safe for any thread. */

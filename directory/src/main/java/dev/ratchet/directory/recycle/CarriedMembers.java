@@ -1,16 +1,16 @@
 package dev.ratchet.directory.recycle;
 
 import dev.ratchet.directory.apply.ParkedLinks;
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.directory.state.MemberLink;
-import dev.ratchet.directory.state.NamedMember;
-import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.state.StateCodec;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.state.MemberLink;
+import dev.ratchet.state.NamedMember;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.StateCodec;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Keys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -2,13 +2,13 @@ package dev.ratchet.directory.recycle;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.state.Deletion;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.state.Deletion;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Keys;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

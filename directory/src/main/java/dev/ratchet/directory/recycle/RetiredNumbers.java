@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.directory.index.DeletedNumbers;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.directory.state.StateCodec;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.state.StateCodec;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Keys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

@@ -1,11 +1,11 @@
 package dev.ratchet.directory.recycle;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin.Choice;
 import dev.ratchet.directory.recycle.RecycleBin.Item;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.state.change.EntryId;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;

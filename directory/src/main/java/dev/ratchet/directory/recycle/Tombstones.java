@@ -1,10 +1,10 @@
 package dev.ratchet.directory.recycle;
 
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.EntryEvent;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.directory.storage.Levels;
+import dev.ratchet.store.EntryEvent;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
+import dev.ratchet.store.Levels;
 
 /** Finds the records of deleted entries, by when their last change reached this server. */
 public final class Tombstones {

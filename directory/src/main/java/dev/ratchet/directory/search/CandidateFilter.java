@@ -1,17 +1,17 @@
 package dev.ratchet.directory.search;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.DerivedAttributes;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.state.StateCodec;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.StateCodec;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.ratchet.directory.search;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.IdStream;
-import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.Ids;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;

@@ -1,19 +1,19 @@
 package dev.ratchet.directory.search;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.tree.Extents;
 import dev.ratchet.directory.tree.Extents.Extent;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.directory.tree.Tree;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.Ids;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package dev.ratchet.directory.search;
 
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Ids;
 import org.jspecify.annotations.Nullable;
 
 /**

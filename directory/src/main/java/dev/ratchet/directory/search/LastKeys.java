@@ -1,6 +1,6 @@
 package dev.ratchet.directory.search;
 
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.store.Keys;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;

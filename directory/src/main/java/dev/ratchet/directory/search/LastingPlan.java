@@ -1,12 +1,12 @@
 package dev.ratchet.directory.search;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

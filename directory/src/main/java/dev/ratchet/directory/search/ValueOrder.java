@@ -2,11 +2,11 @@ package dev.ratchet.directory.search;
 
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.MatchingRule;
 import dev.ratchet.schema.Types;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Keys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,7 +2,6 @@ package dev.ratchet.directory.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.published.PublishedState;
@@ -16,6 +15,7 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
+import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,15 +1,15 @@
 package dev.ratchet.directory.search;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.tree.Extents.Extent;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

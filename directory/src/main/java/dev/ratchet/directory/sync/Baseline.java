@@ -1,8 +1,8 @@
 package dev.ratchet.directory.sync;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.tree.FormerNames;
+import dev.ratchet.state.change.EntryId;
 import java.util.Set;
 import java.util.UUID;
 

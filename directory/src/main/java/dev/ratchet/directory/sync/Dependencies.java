@@ -1,8 +1,6 @@
 package dev.ratchet.directory.sync;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.search.Access;
@@ -12,6 +10,8 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;

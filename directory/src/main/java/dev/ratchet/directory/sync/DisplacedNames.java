@@ -3,11 +3,11 @@ package dev.ratchet.directory.sync;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Removals;
+import dev.ratchet.store.Ids;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;

@@ -1,10 +1,10 @@
 package dev.ratchet.directory.tree;
 
-import dev.ratchet.directory.change.Name;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.state.change.Name;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.KeyValueBatch;
+import dev.ratchet.store.Keys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

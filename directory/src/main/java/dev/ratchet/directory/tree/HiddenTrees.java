@@ -1,17 +1,17 @@
 package dev.ratchet.directory.tree;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.IdRanges;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.directory.state.StateCodec;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.state.StateCodec;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.IdRanges;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,18 +1,18 @@
 package dev.ratchet.directory.tree;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.index.LookAlikes;
-import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Name;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -2,15 +2,15 @@ package dev.ratchet.directory.tree;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.index.LookAlikes;
-import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.state.StateCodec;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.StateCodec;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Name;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Ids;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -2,11 +2,11 @@ package dev.ratchet.directory.tree;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.Keys;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

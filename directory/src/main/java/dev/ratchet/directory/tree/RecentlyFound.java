@@ -2,9 +2,9 @@ package dev.ratchet.directory.tree;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.state.Row;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.change.EntryId;
 import java.util.Arrays;
 
 /**

@@ -1,10 +1,10 @@
 package dev.ratchet.directory.tree;
 
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,16 +2,16 @@ package dev.ratchet.directory.tree;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Name;
-import dev.ratchet.directory.state.Row;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Name;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -2,11 +2,11 @@ package dev.ratchet.directory.upkeep;
 
 import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.BaseTables;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.store.BaseTables;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.KeyValueBatch;
+import dev.ratchet.store.Keys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

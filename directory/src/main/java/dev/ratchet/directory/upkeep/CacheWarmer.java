@@ -2,10 +2,10 @@ package dev.ratchet.directory.upkeep;
 
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.StoreClosedException;
-import dev.ratchet.directory.storage.Warming;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
+import dev.ratchet.store.StoreClosedException;
+import dev.ratchet.store.Warming;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;

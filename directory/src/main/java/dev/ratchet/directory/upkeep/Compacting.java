@@ -1,9 +1,9 @@
 package dev.ratchet.directory.upkeep;
 
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.LevelShape;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.LevelShape;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.ratchet.directory.upkeep;
 
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.LayerStack;
+import dev.ratchet.store.LayerStack;
 import java.time.Duration;
 
 /**

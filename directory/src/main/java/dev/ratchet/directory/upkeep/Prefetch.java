@@ -2,11 +2,11 @@ package dev.ratchet.directory.upkeep;
 
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.schema.Types;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Keys;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

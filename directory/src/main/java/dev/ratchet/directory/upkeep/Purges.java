@@ -1,11 +1,11 @@
 package dev.ratchet.directory.upkeep;
 
 import dev.ratchet.directory.apply.PurgedEntries;
-import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.KeyValueBatch;
+import dev.ratchet.store.Keys;
 
 /** What purged tombstones leave behind. */
 public final class Purges {

@@ -3,9 +3,9 @@ package dev.ratchet.directory.upkeep;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.KeyValueBatch;
+import dev.ratchet.store.Keys;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -2,10 +2,10 @@ package dev.ratchet.directory.upkeep;
 
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.LevelShape;
-import dev.ratchet.directory.storage.StoreClosedException;
-import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.platform.Periodic;
+import dev.ratchet.store.LevelShape;
+import dev.ratchet.store.StoreClosedException;
+import dev.ratchet.store.StoreSettings;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;

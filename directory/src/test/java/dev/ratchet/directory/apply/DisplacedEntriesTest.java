@@ -1,20 +1,20 @@
 package dev.ratchet.directory.apply;
 
-import static dev.ratchet.directory.Fixture.add;
-import static dev.ratchet.directory.Fixture.change;
-import static dev.ratchet.directory.Fixture.rename;
+import static dev.ratchet.directory.fixture.Fixture.add;
+import static dev.ratchet.directory.fixture.Fixture.change;
+import static dev.ratchet.directory.fixture.Fixture.rename;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.Fixture;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.change.Payload;
-import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.directory.state.StateCodec;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.directory.storage.Keys;
+import dev.ratchet.directory.fixture.Fixture;
 import dev.ratchet.model.Change;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.state.StateCodec;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Payload;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.KeyValueBatch;
+import dev.ratchet.store.Keys;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,19 +2,19 @@ package dev.ratchet.directory.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.Fixture;
-import dev.ratchet.directory.change.EntryId;
+import dev.ratchet.directory.fixture.Fixture;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.state.Ber;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.directory.upkeep.TermMigration;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.Ber;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.KeyValueBatch;
+import dev.ratchet.store.Keys;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,7 @@ package dev.ratchet.directory.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ratchet.directory.Fixture;
+import dev.ratchet.directory.fixture.Fixture;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;

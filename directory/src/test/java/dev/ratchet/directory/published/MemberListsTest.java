@@ -1,14 +1,14 @@
 package dev.ratchet.directory.published;
 
-import static dev.ratchet.directory.Fixture.member;
-import static dev.ratchet.directory.Fixture.modify;
+import static dev.ratchet.directory.fixture.Fixture.member;
+import static dev.ratchet.directory.fixture.Fixture.modify;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.Fixture;
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.directory.fixture.Fixture;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.store.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

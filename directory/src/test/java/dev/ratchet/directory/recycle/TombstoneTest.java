@@ -1,23 +1,23 @@
 package dev.ratchet.directory.recycle;
 
-import static dev.ratchet.directory.Fixture.member;
-import static dev.ratchet.directory.Fixture.modify;
-import static dev.ratchet.directory.Fixture.set;
+import static dev.ratchet.directory.fixture.Fixture.member;
+import static dev.ratchet.directory.fixture.Fixture.modify;
+import static dev.ratchet.directory.fixture.Fixture.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.Fixture;
 import dev.ratchet.directory.apply.PurgedEntries;
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.state.Deletion;
-import dev.ratchet.directory.storage.CachedStore;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.directory.fixture.Fixture;
 import dev.ratchet.model.Format;
+import dev.ratchet.state.Deletion;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
+import dev.ratchet.store.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package dev.ratchet.directory.reference;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.reference.Model.Node;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

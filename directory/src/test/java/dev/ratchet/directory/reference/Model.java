@@ -2,15 +2,15 @@ package dev.ratchet.directory.reference;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.change.Name;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.change.Payload;
-import dev.ratchet.directory.change.Removals;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.state.change.Name;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Payload;
+import dev.ratchet.state.change.Removals;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

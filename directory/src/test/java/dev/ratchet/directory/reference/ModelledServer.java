@@ -2,11 +2,10 @@ package dev.ratchet.directory.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.Blocks;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.Transfers;
 import dev.ratchet.directory.apply.LayerExchange;
-import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.directory.fixture.Blocks;
+import dev.ratchet.directory.fixture.Transfers;
 import dev.ratchet.disk.DamagedException;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DiskLimits;
@@ -17,6 +16,7 @@ import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.Batch;
+import dev.ratchet.store.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,13 +2,13 @@ package dev.ratchet.directory.reference;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

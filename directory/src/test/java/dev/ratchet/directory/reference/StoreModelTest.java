@@ -2,16 +2,16 @@ package dev.ratchet.directory.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.audit.EntryDigests;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.change.Payload;
 import dev.ratchet.directory.search.Scope;
-import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.directory.verify.EntryDigests;
 import dev.ratchet.disk.DamagedException;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Payload;
+import dev.ratchet.store.StoreSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package dev.ratchet.directory.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.EntryId;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;

@@ -2,7 +2,7 @@ package dev.ratchet.directory.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.Fixture;
+import dev.ratchet.directory.fixture.Fixture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.IntStream;

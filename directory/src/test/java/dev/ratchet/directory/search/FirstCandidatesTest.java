@@ -1,10 +1,10 @@
 package dev.ratchet.directory.search;
 
-import static dev.ratchet.directory.Fixture.drain;
+import static dev.ratchet.directory.fixture.Fixture.drain;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.Fixture;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.fixture.Fixture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.index.Intersection;
-import dev.ratchet.directory.storage.Ids;
+import dev.ratchet.store.Ids;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;

@@ -1,16 +1,16 @@
 package dev.ratchet.directory.search;
 
-import static dev.ratchet.directory.Fixture.add;
-import static dev.ratchet.directory.Fixture.id;
-import static dev.ratchet.directory.Fixture.modify;
-import static dev.ratchet.directory.Fixture.set;
+import static dev.ratchet.directory.fixture.Fixture.add;
+import static dev.ratchet.directory.fixture.Fixture.id;
+import static dev.ratchet.directory.fixture.Fixture.modify;
+import static dev.ratchet.directory.fixture.Fixture.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.Fixture;
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.fixture.Fixture;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Op;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

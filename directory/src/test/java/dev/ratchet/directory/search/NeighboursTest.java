@@ -2,8 +2,8 @@ package dev.ratchet.directory.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.Fixture;
-import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.fixture.Fixture;
+import dev.ratchet.state.change.Op;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.IntStream;

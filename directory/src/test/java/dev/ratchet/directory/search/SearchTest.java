@@ -1,19 +1,19 @@
 package dev.ratchet.directory.search;
 
-import static dev.ratchet.directory.Fixture.change;
-import static dev.ratchet.directory.Fixture.modify;
-import static dev.ratchet.directory.Fixture.set;
+import static dev.ratchet.directory.fixture.Fixture.change;
+import static dev.ratchet.directory.fixture.Fixture.modify;
+import static dev.ratchet.directory.fixture.Fixture.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.Fixture;
-import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.fixture.Fixture;
 import dev.ratchet.directory.load.Loader;
 import dev.ratchet.model.Change;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.Op;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,14 +1,14 @@
 package dev.ratchet.directory.search;
 
-import static dev.ratchet.directory.Fixture.add;
-import static dev.ratchet.directory.Fixture.id;
-import static dev.ratchet.directory.Fixture.rename;
+import static dev.ratchet.directory.fixture.Fixture.add;
+import static dev.ratchet.directory.fixture.Fixture.id;
+import static dev.ratchet.directory.fixture.Fixture.rename;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.Fixture;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.fixture.Fixture;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Op;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,13 +1,13 @@
 package dev.ratchet.directory.upkeep;
 
-import static dev.ratchet.directory.storage.LevelShape.FLOOD;
-import static dev.ratchet.directory.storage.LevelShape.SMALL_STORE;
-import static dev.ratchet.directory.storage.LevelShape.USUAL;
+import static dev.ratchet.store.LevelShape.FLOOD;
+import static dev.ratchet.store.LevelShape.SMALL_STORE;
+import static dev.ratchet.store.LevelShape.USUAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.Fixture;
+import dev.ratchet.directory.fixture.Fixture;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.LevelShape;
+import dev.ratchet.store.LevelShape;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

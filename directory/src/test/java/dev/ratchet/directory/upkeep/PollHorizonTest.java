@@ -1,23 +1,23 @@
 package dev.ratchet.directory.upkeep;
 
-import static dev.ratchet.directory.Fixture.add;
-import static dev.ratchet.directory.Fixture.id;
-import static dev.ratchet.directory.Fixture.member;
-import static dev.ratchet.directory.Fixture.modify;
-import static dev.ratchet.directory.Fixture.set;
+import static dev.ratchet.directory.fixture.Fixture.add;
+import static dev.ratchet.directory.fixture.Fixture.id;
+import static dev.ratchet.directory.fixture.Fixture.member;
+import static dev.ratchet.directory.fixture.Fixture.modify;
+import static dev.ratchet.directory.fixture.Fixture.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.Fixture;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Op;
+import dev.ratchet.directory.fixture.Fixture;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
-import dev.ratchet.directory.state.StateCodec;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.Ids;
-import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.directory.storage.StoreSettings;
+import dev.ratchet.state.StateCodec;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
+import dev.ratchet.store.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

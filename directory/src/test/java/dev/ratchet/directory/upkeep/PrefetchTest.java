@@ -2,8 +2,8 @@ package dev.ratchet.directory.upkeep;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.Fixture;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.fixture.Fixture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.ratchet.interop.exporting;
 
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.load.ExternalSort;
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.interop.ldif.LdifWriter;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.store.Keys;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

@@ -3,7 +3,6 @@ package dev.ratchet.interop.importing;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.interop.foreign.Bookkeeping;
 import dev.ratchet.interop.foreign.ImportedReadRules;
 import dev.ratchet.interop.ldif.Findings;
@@ -23,6 +22,7 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.security.hashing.Passwords;
 import dev.ratchet.security.password.StoredPassword;
+import dev.ratchet.state.change.MemberKind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package dev.ratchet.interop.ldif;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.ratchet.directory.state.Ber;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.state.Ber;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.entry.EndedMembers;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.interop.exporting.Exporter;
+import dev.ratchet.write.fixture.WritableStore;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -1,11 +1,11 @@
 package dev.ratchet.interop.importing;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.interop.exporting.Exporter;
+import dev.ratchet.write.fixture.WritableStore;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

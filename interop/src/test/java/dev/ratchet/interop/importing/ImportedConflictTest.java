@@ -3,8 +3,8 @@ package dev.ratchet.interop.importing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.store.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -3,9 +3,9 @@ package dev.ratchet.interop.importing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.interop.exporting.Exporter;
 import dev.ratchet.interop.importing.ImportSettings.Strictness;
+import dev.ratchet.store.StoreSettings;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,14 +2,14 @@ package dev.ratchet.interop.importing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.change.Payload;
-import dev.ratchet.directory.write.fixture.SmallHeap;
-import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.interop.exporting.Exporter;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Payload;
+import dev.ratchet.write.fixture.SmallHeap;
+import dev.ratchet.write.fixture.WritableStore;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;

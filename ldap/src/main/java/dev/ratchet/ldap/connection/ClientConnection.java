@@ -7,7 +7,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.ldap.capacity.ClientMemory;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.serving.ServingRun;
@@ -15,6 +14,7 @@ import dev.ratchet.ldap.tls.Protection;
 import dev.ratchet.ldap.tls.SaslLayer;
 import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.MessageBuffer;
+import dev.ratchet.store.StoreClosedException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;

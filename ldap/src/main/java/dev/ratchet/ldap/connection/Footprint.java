@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.dynamic.DynamicGroup;
 import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.ldap.message.Filters;
@@ -21,6 +20,7 @@ import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.signin.AccountName;
+import dev.ratchet.state.change.MemberKind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

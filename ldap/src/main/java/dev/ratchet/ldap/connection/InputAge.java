@@ -2,8 +2,8 @@ package dev.ratchet.ldap.connection;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.ratchet.directory.write.Pauses;
 import dev.ratchet.platform.NativeFunction;
+import dev.ratchet.write.Pauses;
 import io.netty.channel.unix.UnixChannel;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

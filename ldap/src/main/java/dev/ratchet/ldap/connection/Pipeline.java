@@ -2,8 +2,6 @@ package dev.ratchet.ldap.connection;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.Refusal;
-import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.capacity.Timeline;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
@@ -11,6 +9,8 @@ import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.write.request.Refusal;
+import dev.ratchet.write.request.Requester;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

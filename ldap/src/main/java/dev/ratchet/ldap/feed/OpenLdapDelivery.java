@@ -3,7 +3,6 @@ package dev.ratchet.ldap.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
-import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.sync.Baseline;
@@ -16,6 +15,7 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.Removals;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

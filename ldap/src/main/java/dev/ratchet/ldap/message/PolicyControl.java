@@ -1,11 +1,11 @@
 package dev.ratchet.ldap.message;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.PolicyError;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.PolicyState;
+import dev.ratchet.write.request.PolicyError;
 import org.jspecify.annotations.Nullable;
 
 /** The password policy response control (draft-behera-ldap-password-policy, section 6.2). */

@@ -2,7 +2,6 @@ package dev.ratchet.ldap.operation;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.results.PagedSearches;
@@ -10,6 +9,7 @@ import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.tls.Protection;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.signin.BindName;
+import dev.ratchet.write.request.Requester;
 import io.netty.handler.ssl.SslContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

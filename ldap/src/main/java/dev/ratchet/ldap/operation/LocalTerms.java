@@ -4,15 +4,15 @@ import static dev.ratchet.schema.Filter.compile;
 
 import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Truth;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.write.request.ParsedWrite;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

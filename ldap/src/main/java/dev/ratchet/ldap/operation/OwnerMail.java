@@ -18,11 +18,11 @@ final class OwnerMail {
    *
    * @param seen all that the client may have read, and its earlier writes
    * @param message the request and its controls, as the client sent them, or a {@link
-   *     dev.ratchet.directory.request.ServerWrite}
+   *     dev.ratchet.write.request.ServerWrite}
    * @param judged set if its assertion has {@link LocalTerms}
    * @param arrivedMillis the write's date in the cluster's time, from format 5 on
-   * @param forwardId see {@link dev.ratchet.directory.request.Requester#forwardId}. It goes only
-   *     with a date.
+   * @param forwardId see {@link dev.ratchet.write.request.Requester#forwardId}. It goes only with a
+   *     date.
    */
   record Request(
       SessionToken seen,

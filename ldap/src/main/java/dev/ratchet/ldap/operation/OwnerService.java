@@ -5,15 +5,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.Requester;
-import dev.ratchet.directory.request.ServerWrite;
-import dev.ratchet.directory.request.WriteOptions;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.model.OwnerHandle;
 import dev.ratchet.model.SessionToken;
+import dev.ratchet.write.request.Requester;
+import dev.ratchet.write.request.ServerWrite;
+import dev.ratchet.write.request.WriteOptions;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;

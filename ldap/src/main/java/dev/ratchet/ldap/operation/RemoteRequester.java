@@ -1,9 +1,9 @@
 package dev.ratchet.ldap.operation;
 
 import com.unboundid.ldap.sdk.LDAPException;
-import dev.ratchet.directory.request.Requester;
-import dev.ratchet.directory.write.Pauses;
 import dev.ratchet.model.Format;
+import dev.ratchet.write.Pauses;
+import dev.ratchet.write.request.Requester;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;

@@ -1,7 +1,6 @@
 package dev.ratchet.ldap.results;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
@@ -9,6 +8,7 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Standing;
+import dev.ratchet.state.change.MemberKind;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

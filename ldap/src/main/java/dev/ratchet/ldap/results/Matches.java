@@ -5,9 +5,9 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
-import dev.ratchet.directory.storage.RowWatch;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.store.RowWatch;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

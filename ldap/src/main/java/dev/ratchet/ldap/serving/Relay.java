@@ -1,11 +1,11 @@
 package dev.ratchet.ldap.serving;
 
-import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.signin.BindName;
 import dev.ratchet.security.signin.BindResult;
+import dev.ratchet.write.request.Requester;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package dev.ratchet.ldap.operation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.write.Pauses;
+import dev.ratchet.write.Pauses;
 import java.time.Instant;
 import java.time.InstantSource;
 import org.junit.jupiter.params.ParameterizedTest;

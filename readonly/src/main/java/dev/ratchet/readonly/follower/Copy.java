@@ -2,7 +2,6 @@ package dev.ratchet.readonly.follower;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.DamagedException;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.model.Change;
@@ -11,6 +10,7 @@ import dev.ratchet.readonly.source.Redaction;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.store.StoreSettings;
 import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,6 @@
 package dev.ratchet.readonly.follower;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.write.Writer;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.disk.ReadOnlyDirectory;
 import dev.ratchet.ldap.serving.Relay;
@@ -23,6 +22,7 @@ import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
 import dev.ratchet.transfer.storage.Damage;
+import dev.ratchet.write.Writer;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;

@@ -1,12 +1,5 @@
 package dev.ratchet.readonly.follower;
 
-import dev.ratchet.directory.storage.BaseTables;
-import dev.ratchet.directory.storage.Database;
-import dev.ratchet.directory.storage.Family;
-import dev.ratchet.directory.storage.KeyValueBatch;
-import dev.ratchet.directory.storage.Keys;
-import dev.ratchet.directory.storage.Progress;
-import dev.ratchet.directory.storage.TableWriter;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.disk.ReadOnlyDirectory;
 import dev.ratchet.model.ByteReader;
@@ -15,6 +8,13 @@ import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Link;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Waits;
+import dev.ratchet.store.BaseTables;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.KeyValueBatch;
+import dev.ratchet.store.Keys;
+import dev.ratchet.store.Progress;
+import dev.ratchet.store.TableWriter;
 import dev.ratchet.transfer.storage.StagingRoom;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,5 @@
 package dev.ratchet.readonly.follower;
 
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.disk.ReadOnlyDirectory;
 import dev.ratchet.model.ByteWriter;
@@ -10,6 +8,8 @@ import dev.ratchet.model.Stamp;
 import dev.ratchet.readonly.link.HeldPassword;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.Op;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -1,8 +1,6 @@
 package dev.ratchet.readonly.link;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.PolicyError;
-import dev.ratchet.directory.storage.Family;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
@@ -19,6 +17,8 @@ import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.PolicyState;
 import dev.ratchet.security.signin.BindResult;
 import dev.ratchet.server.config.SettingReport;
+import dev.ratchet.store.Family;
+import dev.ratchet.write.request.PolicyError;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

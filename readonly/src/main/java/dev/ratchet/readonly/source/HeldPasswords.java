@@ -1,16 +1,16 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.ChangeSize;
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.readonly.link.HeldPassword;
 import dev.ratchet.security.policy.Configuration;
+import dev.ratchet.state.change.ChangeSize;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Removals;
+import dev.ratchet.store.Ids;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,17 +1,17 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.WriteGuard;
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.request.WriteResult;
-import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.readonly.link.CallThreads;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Permit;
 import dev.ratchet.schema.Types;
 import dev.ratchet.server.ServingParts;
+import dev.ratchet.store.StoreClosedException;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.WriteGuard;
+import dev.ratchet.write.request.WriteOptions;
+import dev.ratchet.write.request.WriteResult;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;

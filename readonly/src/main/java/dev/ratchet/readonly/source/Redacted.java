@@ -1,10 +1,10 @@
 package dev.ratchet.readonly.source;
 
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.change.Payload;
-import dev.ratchet.directory.storage.Database;
 import dev.ratchet.model.Change;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Payload;
+import dev.ratchet.store.Database;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

@@ -2,7 +2,6 @@ package dev.ratchet.readonly.source;
 
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.index.Catalog;
-import dev.ratchet.directory.storage.LayerRewrite;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.RunId;
@@ -16,6 +15,7 @@ import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.server.ServingParts;
+import dev.ratchet.store.LayerRewrite;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

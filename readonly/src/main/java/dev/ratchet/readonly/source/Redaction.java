@@ -1,14 +1,8 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.Index;
-import dev.ratchet.directory.state.AttributeState;
-import dev.ratchet.directory.state.EntryState;
-import dev.ratchet.directory.state.StampedValues;
-import dev.ratchet.directory.state.StateCodec;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.readonly.link.HeldPassword;
@@ -22,6 +16,12 @@ import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.Rule;
 import dev.ratchet.security.policy.SignInTerms;
 import dev.ratchet.security.signin.Way;
+import dev.ratchet.state.AttributeState;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.state.StampedValues;
+import dev.ratchet.state.StateCodec;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.Op;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,7 +1,6 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Requester;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.operation.RemoteRequester;
 import dev.ratchet.model.ByteReader;
@@ -17,6 +16,7 @@ import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.ClientCertificate;
 import dev.ratchet.security.signin.BindResult;
 import dev.ratchet.server.ServingParts;
+import dev.ratchet.write.request.Requester;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

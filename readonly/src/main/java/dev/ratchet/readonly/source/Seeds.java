@@ -1,11 +1,11 @@
 package dev.ratchet.readonly.source;
 
-import dev.ratchet.directory.storage.Family;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.readonly.link.Waits;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.store.Family;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

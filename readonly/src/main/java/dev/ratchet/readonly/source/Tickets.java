@@ -2,7 +2,6 @@ package dev.ratchet.readonly.source;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.ratchet.directory.storage.Keys;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.MalformedException;
@@ -10,6 +9,7 @@ import dev.ratchet.model.Sha256;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.security.hashing.Entropy;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.store.Keys;
 import java.security.GeneralSecurityException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.disk.ReadOnlyDirectory;
 import dev.ratchet.model.ByteReader;
@@ -17,6 +16,7 @@ import dev.ratchet.readonly.link.Link;
 import dev.ratchet.readonly.link.LinkedEnds;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.store.StoreSettings;
 import dev.ratchet.transfer.storage.StagingRoom;
 import java.io.IOException;
 import java.nio.file.Path;

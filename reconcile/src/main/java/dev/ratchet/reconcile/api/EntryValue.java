@@ -2,10 +2,10 @@ package dev.ratchet.reconcile.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.state.change.MemberKind;
 import java.util.UUID;
 
 /**

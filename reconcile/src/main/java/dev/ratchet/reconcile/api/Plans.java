@@ -1,6 +1,6 @@
 package dev.ratchet.reconcile.api;
 
-import dev.ratchet.directory.write.PosixNumber;
+import dev.ratchet.write.PosixNumber;
 import java.util.List;
 import java.util.Objects;
 

@@ -1,7 +1,6 @@
 package dev.ratchet.reconcile.follow;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.sync.Baseline;
@@ -12,6 +11,7 @@ import dev.ratchet.reconcile.api.Following.Changes;
 import dev.ratchet.reconcile.api.Following.Position;
 import dev.ratchet.reconcile.api.Following.Referrer;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,9 +1,9 @@
 package dev.ratchet.reconcile.follow;
 
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.reconcile.api.Undo.CopiedValues;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.state.change.MemberKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,7 @@
 package dev.ratchet.reconcile.follow;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.RdnRules;
 import dev.ratchet.reconcile.api.Following.Places;
 import dev.ratchet.reconcile.api.Following.Step;
 import dev.ratchet.reconcile.api.Following.Steps;
@@ -13,6 +10,9 @@ import dev.ratchet.reconcile.plan.MovePlanner;
 import dev.ratchet.reconcile.plan.MovePlanner.Move;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Name;
+import dev.ratchet.write.request.RdnRules;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,6 @@ package dev.ratchet.reconcile.follow;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.SearchResultEntry;
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.interop.foreign.OldPolicies;
 import dev.ratchet.interop.importing.LiveImport;
 import dev.ratchet.model.ByteReader;
@@ -15,6 +14,7 @@ import dev.ratchet.reconcile.api.Following.Result;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.store.Ids;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

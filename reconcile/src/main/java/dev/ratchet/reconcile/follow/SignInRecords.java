@@ -2,11 +2,11 @@ package dev.ratchet.reconcile.follow;
 
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.ModifiedValues;
+import dev.ratchet.write.request.Mod;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,13 +1,13 @@
 package dev.ratchet.reconcile.follow;
 
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
 import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.security.policy.Account;
+import dev.ratchet.write.request.Mod;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

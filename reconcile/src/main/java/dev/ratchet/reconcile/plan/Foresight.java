@@ -1,6 +1,5 @@
 package dev.ratchet.reconcile.plan;
 
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.reconcile.api.EntryValue;
 import dev.ratchet.reconcile.api.Plans.Awaited;
 import dev.ratchet.reconcile.api.Plans.Reference;
@@ -8,6 +7,7 @@ import dev.ratchet.reconcile.api.Plans.Return;
 import dev.ratchet.reconcile.api.Plans.Standing;
 import dev.ratchet.reconcile.api.Undo.CopiedValues;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
+import dev.ratchet.state.change.MemberKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,8 +1,8 @@
 package dev.ratchet.reconcile.plan;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.write.ValueSource;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.write.ValueSource;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;

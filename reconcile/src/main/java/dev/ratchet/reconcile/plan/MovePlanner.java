@@ -3,14 +3,14 @@ package dev.ratchet.reconcile.plan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
-import dev.ratchet.directory.request.RdnRules;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Name;
+import dev.ratchet.write.request.RdnRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

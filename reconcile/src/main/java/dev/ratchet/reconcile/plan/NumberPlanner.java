@@ -1,10 +1,10 @@
 package dev.ratchet.reconcile.plan;
 
-import dev.ratchet.directory.change.ChangeSize;
-import dev.ratchet.directory.write.PosixNumber;
 import dev.ratchet.reconcile.api.Plans.Claim;
 import dev.ratchet.reconcile.api.Plans.Move;
 import dev.ratchet.reconcile.api.Plans.Renumbering;
+import dev.ratchet.state.change.ChangeSize;
+import dev.ratchet.write.PosixNumber;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

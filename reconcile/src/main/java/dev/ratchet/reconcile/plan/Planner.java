@@ -1,6 +1,5 @@
 package dev.ratchet.reconcile.plan;
 
-import dev.ratchet.directory.write.PosixNumber;
 import dev.ratchet.reconcile.api.Plans.Claim;
 import dev.ratchet.reconcile.api.Plans.Fate;
 import dev.ratchet.reconcile.api.Plans.Move;
@@ -13,6 +12,7 @@ import dev.ratchet.reconcile.plan.Plan.Obstacle;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.write.PosixNumber;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;

@@ -2,9 +2,9 @@ package dev.ratchet.reconcile.plan;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.security.policy.ModifiedValues;
+import dev.ratchet.write.request.Mod;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

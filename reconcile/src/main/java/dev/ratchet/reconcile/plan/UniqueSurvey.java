@@ -2,15 +2,15 @@ package dev.ratchet.reconcile.plan;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.ValueList;
-import dev.ratchet.directory.write.ValueSource;
 import dev.ratchet.reconcile.api.Plans.Fate;
 import dev.ratchet.reconcile.api.Plans.UniqueValue;
 import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.security.policy.Configuration;
+import dev.ratchet.write.ValueSource;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.ValueList;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;

@@ -3,7 +3,6 @@ package dev.ratchet.reconcile.recover;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
@@ -31,6 +30,7 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.BoundValues;
 import dev.ratchet.security.policy.RuleLimit;
 import dev.ratchet.security.signin.ImpliedByVersions;
+import dev.ratchet.state.change.EntryId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.ratchet.reconcile.recover;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.reconcile.plan.Policy;
 import dev.ratchet.reconcile.write.CopiedEntry;
@@ -11,6 +10,7 @@ import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.BarAttributes;
 import dev.ratchet.security.policy.RuleLimit;
 import dev.ratchet.security.policy.SignInTerms;
+import dev.ratchet.state.change.EntryId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package dev.ratchet.reconcile.recover;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.reconcile.api.CopyBatch;
 import dev.ratchet.reconcile.api.Plans.Move;
 import dev.ratchet.reconcile.api.Plans.Renumbering;
@@ -18,6 +17,7 @@ import dev.ratchet.reconcile.api.Undo.EntryOutcome;
 import dev.ratchet.reconcile.plan.Foresight;
 import dev.ratchet.reconcile.plan.Plan;
 import dev.ratchet.reconcile.plan.Planner;
+import dev.ratchet.state.change.EntryId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;

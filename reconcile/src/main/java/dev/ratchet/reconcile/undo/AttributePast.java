@@ -1,10 +1,10 @@
 package dev.ratchet.reconcile.undo;
 
-import dev.ratchet.directory.change.Name;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.Name;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HashMap;

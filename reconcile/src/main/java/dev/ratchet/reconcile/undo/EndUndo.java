@@ -1,17 +1,17 @@
 package dev.ratchet.reconcile.undo;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.EndedMembers;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.state.MemberEnd;
-import dev.ratchet.directory.storage.Ids;
 import dev.ratchet.reconcile.plan.MovePlanner;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.MemberEnd;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.Ids;
+import dev.ratchet.write.request.Mod;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.ratchet.reconcile.undo;
 
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.Gap;
 import dev.ratchet.history.History;
@@ -10,6 +9,7 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.MemberKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

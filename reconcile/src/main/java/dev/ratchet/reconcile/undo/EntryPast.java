@@ -1,6 +1,5 @@
 package dev.ratchet.reconcile.undo;
 
-import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.history.AuthorFilter;
 import dev.ratchet.history.Event;
@@ -8,6 +7,7 @@ import dev.ratchet.history.Query;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.Name;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,8 @@
 package dev.ratchet.reconcile.undo;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.Catalog;
-import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
@@ -18,6 +15,9 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.write.request.ValueList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

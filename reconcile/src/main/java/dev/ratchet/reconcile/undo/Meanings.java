@@ -1,13 +1,13 @@
 package dev.ratchet.reconcile.undo;
 
-import dev.ratchet.directory.change.MemberKind;
-import dev.ratchet.directory.change.Name;
 import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.NamedValues;
 import dev.ratchet.history.EventText;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.state.change.Name;
 import java.util.List;
 
 /** What the stored values of one attribute mean. */

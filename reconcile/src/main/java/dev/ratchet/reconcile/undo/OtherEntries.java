@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.write.PosixNumber;
 import dev.ratchet.reconcile.plan.MovePlanner;
 import dev.ratchet.reconcile.plan.SchemaCheck;
 import dev.ratchet.schema.Types;
+import dev.ratchet.write.PosixNumber;
+import dev.ratchet.write.request.Mod;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -1,14 +1,14 @@
 package dev.ratchet.reconcile.undo;
 
-import dev.ratchet.directory.change.PasswordLineage;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.Query;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.AttributeState;
+import dev.ratchet.state.change.PasswordLineage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -2,12 +2,12 @@ package dev.ratchet.reconcile.undo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.request.Mod;
 import dev.ratchet.reconcile.plan.SchemaCheck;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.SignInTerms;
+import dev.ratchet.write.request.Mod;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,7 +1,6 @@
 package dev.ratchet.reconcile.undo;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.model.Stamp;
@@ -9,6 +8,7 @@ import dev.ratchet.reconcile.plan.Holders;
 import dev.ratchet.reconcile.plan.MovePlanner;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
+import dev.ratchet.write.request.ValueList;
 
 /** Finds the accounts to which a memberUid would now give a group that it never gave them. */
 record UidTakers(Directory directory, EntryEvents events, MovePlanner moves) {

@@ -1,9 +1,9 @@
 package dev.ratchet.reconcile.undo;
 
-import dev.ratchet.directory.change.Author;
 import dev.ratchet.history.AuthorFilter;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.Query;
+import dev.ratchet.state.change.Author;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -2,13 +2,13 @@ package dev.ratchet.reconcile.undo;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
 import dev.ratchet.reconcile.plan.Holders;
 import dev.ratchet.reconcile.plan.MovePlanner;
 import dev.ratchet.reconcile.plan.SchemaCheck;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.security.policy.Configuration;
+import dev.ratchet.write.request.Mod;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.ratchet.reconcile.write;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.RecycleBin.Item;
-import dev.ratchet.directory.request.ParsedWrite;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.write.request.ParsedWrite;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

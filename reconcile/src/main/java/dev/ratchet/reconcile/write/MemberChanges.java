@@ -1,17 +1,17 @@
 package dev.ratchet.reconcile.write;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.Members;
 import dev.ratchet.directory.entry.Referent;
-import dev.ratchet.directory.request.Mod;
 import dev.ratchet.reconcile.api.EntryValue;
 import dev.ratchet.reconcile.api.Undo.CopiedValues;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.write.request.Mod;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

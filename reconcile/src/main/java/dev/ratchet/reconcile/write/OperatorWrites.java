@@ -1,14 +1,14 @@
 package dev.ratchet.reconcile.write;
 
-import dev.ratchet.directory.change.Author;
-import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.Requester;
-import dev.ratchet.directory.request.ServerWrite;
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.request.WriteResult;
 import dev.ratchet.reconcile.api.Refusal;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.state.change.Author;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.Requester;
+import dev.ratchet.write.request.ServerWrite;
+import dev.ratchet.write.request.WriteOptions;
+import dev.ratchet.write.request.WriteResult;
 
 /**
  * The writes of one HTTP request. They take the path of LDAP ones: checked, audited, stamped only

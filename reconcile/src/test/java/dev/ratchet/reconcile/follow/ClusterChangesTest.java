@@ -1,14 +1,14 @@
 package dev.ratchet.reconcile.follow;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
-import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.CAT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.reconcile.api.Following.Changes;
 import dev.ratchet.reconcile.api.Following.Position;
 import dev.ratchet.reconcile.api.Following.Referrer;
+import dev.ratchet.write.fixture.WritableStore;
 import org.junit.jupiter.api.Test;
 
 class ClusterChangesTest extends MirroredStore {

@@ -1,14 +1,12 @@
 package dev.ratchet.reconcile.follow;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.ADMIN;
-import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
-import static dev.ratchet.directory.write.fixture.WritableStore.person;
-import static dev.ratchet.directory.write.fixture.WritableStore.rename;
+import static dev.ratchet.write.fixture.WritableStore.ADMIN;
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.rename;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.request.Requester;
-import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.reconcile.api.Following.Copies;
 import dev.ratchet.reconcile.api.Undo.CopiedValues;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
@@ -18,6 +16,8 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.write.fixture.WritableStore;
+import dev.ratchet.write.request.Requester;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

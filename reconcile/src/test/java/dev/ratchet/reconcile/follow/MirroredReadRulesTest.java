@@ -1,19 +1,19 @@
 package dev.ratchet.reconcile.follow;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
-import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.CAT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.Entry;
-import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.interop.foreign.CarriedReadRule;
 import dev.ratchet.interop.importing.LiveImport;
 import dev.ratchet.model.Format;
 import dev.ratchet.reconcile.api.Following.Result;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.write.fixture.WritableStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,11 +1,10 @@
 package dev.ratchet.reconcile.follow;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.modify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.platform.Json;
 import dev.ratchet.reconcile.api.Following;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
@@ -14,6 +13,7 @@ import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.SignInTerms;
 import dev.ratchet.security.signin.KerberosExchange;
 import dev.ratchet.security.signin.Vouchers;
+import dev.ratchet.write.fixture.WritableStore;
 import java.time.Instant;
 import java.time.InstantSource;
 import org.junit.jupiter.api.Test;

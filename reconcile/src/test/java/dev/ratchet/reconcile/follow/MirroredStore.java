@@ -1,15 +1,15 @@
 package dev.ratchet.reconcile.follow;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.reconcile.api.Following.Copies;
 import dev.ratchet.reconcile.api.Undo.CopiedValues;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.hashing.SiteHelp;
+import dev.ratchet.write.fixture.WritableStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;

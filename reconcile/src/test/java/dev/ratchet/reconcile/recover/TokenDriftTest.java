@@ -1,7 +1,7 @@
 package dev.ratchet.reconcile.recover;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.modify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.security.signin.ImpliedByVersions;

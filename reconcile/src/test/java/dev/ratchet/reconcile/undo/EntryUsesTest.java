@@ -1,17 +1,17 @@
 package dev.ratchet.reconcile.undo;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
-import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.person;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.EventText;
 import dev.ratchet.history.History;
 import dev.ratchet.history.Page;
 import dev.ratchet.history.Query;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.state.change.EntryId;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.IntFunction;

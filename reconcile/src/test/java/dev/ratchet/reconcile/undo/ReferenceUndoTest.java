@@ -1,21 +1,21 @@
 package dev.ratchet.reconcile.undo;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.ADMIN;
-import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
-import static dev.ratchet.directory.write.fixture.WritableStore.NURSES;
-import static dev.ratchet.directory.write.fixture.WritableStore.delete;
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
-import static dev.ratchet.directory.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.ADMIN;
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.write.fixture.WritableStore.delete;
+import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.person;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.Op;
-import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.write.fixture.WritableStore;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.WriteOptions;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -1,13 +1,13 @@
 package dev.ratchet.reconcile.undo;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.ANN;
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
-import static dev.ratchet.directory.write.fixture.WritableStore.CAT;
-import static dev.ratchet.directory.write.fixture.WritableStore.delete;
-import static dev.ratchet.directory.write.fixture.WritableStore.modify;
-import static dev.ratchet.directory.write.fixture.WritableStore.person;
-import static dev.ratchet.directory.write.fixture.WritableStore.rename;
-import static dev.ratchet.directory.write.fixture.WritableStore.unit;
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.CAT;
+import static dev.ratchet.write.fixture.WritableStore.delete;
+import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.rename;
+import static dev.ratchet.write.fixture.WritableStore.unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;

@@ -1,14 +1,14 @@
 package dev.ratchet.reconcile.write;
 
-import static dev.ratchet.directory.write.fixture.WritableStore.BOB;
-import static dev.ratchet.directory.write.fixture.WritableStore.delete;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.delete;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.change.Op;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin.Item;
-import dev.ratchet.directory.write.fixture.WritableStore;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.write.fixture.WritableStore;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

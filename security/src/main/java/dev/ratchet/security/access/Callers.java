@@ -2,9 +2,7 @@ package dev.ratchet.security.access;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.BarMark;
 import dev.ratchet.security.policy.Caller;
@@ -18,6 +16,8 @@ import dev.ratchet.security.signin.AccountName;
 import dev.ratchet.security.signin.Lockouts;
 import dev.ratchet.security.signin.Vouchers;
 import dev.ratchet.security.signin.Way;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.write.request.Refusal;
 import java.time.InstantSource;
 import org.jspecify.annotations.Nullable;
 

@@ -1,15 +1,11 @@
 package dev.ratchet.security.access;
 
-import static dev.ratchet.directory.request.Refusal.require;
+import static dev.ratchet.write.request.Refusal.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.Refusal;
-import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
@@ -28,6 +24,10 @@ import dev.ratchet.security.policy.ReadRule;
 import dev.ratchet.security.policy.RevocationList;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.RuleLimit;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.Refusal;
+import dev.ratchet.write.request.ValueList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

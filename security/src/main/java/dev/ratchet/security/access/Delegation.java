@@ -2,12 +2,12 @@ package dev.ratchet.security.access;
 
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.Grants;
 import dev.ratchet.security.policy.Role;
+import dev.ratchet.write.request.Mod;
 import java.util.List;
 import java.util.Set;
 

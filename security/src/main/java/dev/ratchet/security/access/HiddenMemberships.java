@@ -3,7 +3,6 @@ package dev.ratchet.security.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.dynamic.DynamicGroup;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.tree.FormerNames;
@@ -16,6 +15,7 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.security.policy.Rights;
 import dev.ratchet.security.policy.Scopes;
+import dev.ratchet.state.change.MemberKind;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

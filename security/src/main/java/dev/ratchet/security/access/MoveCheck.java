@@ -1,12 +1,10 @@
 package dev.ratchet.security.access;
 
-import static dev.ratchet.directory.request.Refusal.denied;
+import static dev.ratchet.write.request.Refusal.denied;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.RdnRules;
-import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.security.policy.Grants;
@@ -14,6 +12,8 @@ import dev.ratchet.security.policy.ReadRule;
 import dev.ratchet.security.policy.Rights;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.Scopes;
+import dev.ratchet.write.request.RdnRules;
+import dev.ratchet.write.request.Refusal;
 
 /** What a rename of {@code target} does to the rules that cover it and the entries below it. */
 record MoveCheck(Entry target, Entry parent, Dn newDn, Rights rights, Directory directory) {

@@ -2,14 +2,14 @@ package dev.ratchet.security.access;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Policy;
 import dev.ratchet.security.signin.PasswordAges;
 import dev.ratchet.security.signin.PasswordHistory;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,13 +2,13 @@ package dev.ratchet.security.access;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.Refusal;
-import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.ModifiedValues;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.Refusal;
+import dev.ratchet.write.request.ValueList;
 import java.util.Arrays;
 import java.util.List;
 

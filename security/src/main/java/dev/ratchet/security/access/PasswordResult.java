@@ -1,6 +1,6 @@
 package dev.ratchet.security.access;
 
-import dev.ratchet.directory.request.WriteResult;
+import dev.ratchet.write.request.WriteResult;
 import org.jspecify.annotations.Nullable;
 
 /**

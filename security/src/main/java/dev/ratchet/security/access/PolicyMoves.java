@@ -1,19 +1,19 @@
 package dev.ratchet.security.access;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.EndedMembers;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.UidValue;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.RdnRules;
-import dev.ratchet.directory.request.ValueList;
-import dev.ratchet.directory.state.MemberEnd;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Configuration;
+import dev.ratchet.state.MemberEnd;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.RdnRules;
+import dev.ratchet.write.request.ValueList;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;

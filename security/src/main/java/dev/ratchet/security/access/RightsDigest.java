@@ -2,11 +2,11 @@ package dev.ratchet.security.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.Removals;
 import dev.ratchet.security.policy.ReadRule;
 import dev.ratchet.security.policy.Rights;
 import dev.ratchet.security.policy.Rule;
 import dev.ratchet.security.policy.Scopes;
+import dev.ratchet.state.change.Removals;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;

@@ -1,7 +1,6 @@
 package dev.ratchet.security.access;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Attr;
@@ -11,6 +10,7 @@ import dev.ratchet.schema.FilterTarget;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.ValueTest;
 import dev.ratchet.schema.View;
+import dev.ratchet.state.change.MemberKind;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashSet;

@@ -1,15 +1,11 @@
 package dev.ratchet.security.access;
 
-import static dev.ratchet.directory.request.Refusal.denied;
+import static dev.ratchet.write.request.Refusal.denied;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.ControlFlags;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.Refusal;
-import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -24,6 +20,10 @@ import dev.ratchet.security.policy.GeneralSetting;
 import dev.ratchet.security.policy.ModifiedValues;
 import dev.ratchet.security.policy.SignInTerms;
 import dev.ratchet.security.signin.AccountName;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.Refusal;
+import dev.ratchet.write.request.ValueList;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;

@@ -3,7 +3,7 @@ package dev.ratchet.security.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
+import dev.ratchet.write.request.Mod;
 import java.util.stream.Stream;
 
 /** What makes a KDC that keeps its principals here give out tickets in another account's name. */

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.Refusal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,20 +1,12 @@
 package dev.ratchet.security.access;
 
-import static dev.ratchet.directory.request.Refusal.denied;
+import static dev.ratchet.write.request.Refusal.denied;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.Edit;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.ParsedWrite;
-import dev.ratchet.directory.request.PolicyError;
-import dev.ratchet.directory.request.RdnRules;
-import dev.ratchet.directory.request.Refusal;
-import dev.ratchet.directory.request.WriteGuard;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -36,6 +28,14 @@ import dev.ratchet.security.policy.Standing;
 import dev.ratchet.security.policy.StateViews;
 import dev.ratchet.security.signin.CodeUses;
 import dev.ratchet.security.signin.ServiceKeys;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.PolicyError;
+import dev.ratchet.write.request.RdnRules;
+import dev.ratchet.write.request.Refusal;
+import dev.ratchet.write.request.WriteGuard;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;

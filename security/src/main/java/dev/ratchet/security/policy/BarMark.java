@@ -1,12 +1,12 @@
 package dev.ratchet.security.policy;
 
-import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.state.LaterLockout;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.LaterLockout;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.write.request.Mod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.ratchet.security.policy;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.state.change.EntryId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package dev.ratchet.security.policy;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.EntryId;
 import java.io.ByteArrayInputStream;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;

@@ -3,7 +3,6 @@ package dev.ratchet.security.policy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
@@ -12,6 +11,7 @@ import dev.ratchet.directory.tree.Place;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,18 +1,18 @@
 package dev.ratchet.security.policy;
 
-import static dev.ratchet.directory.request.Refusal.require;
+import static dev.ratchet.write.request.Refusal.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.Refusal;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.security.policy.ForeignAttributes.Treatment;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.Refusal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;

@@ -1,12 +1,12 @@
 package dev.ratchet.security.policy;
 
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.AttributeState;
+import dev.ratchet.write.request.Mod;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -2,13 +2,13 @@ package dev.ratchet.security.policy;
 
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.Refusal;
-import dev.ratchet.directory.state.AttributeState;
-import dev.ratchet.directory.state.EntryState;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.AttributeState;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

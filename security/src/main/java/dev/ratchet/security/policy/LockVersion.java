@@ -1,12 +1,12 @@
 package dev.ratchet.security.policy;
 
-import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.write.request.Mod;
 import java.util.List;
 
 /**

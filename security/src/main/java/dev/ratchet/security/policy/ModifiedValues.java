@@ -1,12 +1,12 @@
 package dev.ratchet.security.policy;
 
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.Refusal;
-import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.Refusal;
+import dev.ratchet.write.request.ValueList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.ratchet.security.policy;
 
-import dev.ratchet.directory.request.PolicyError;
+import dev.ratchet.write.request.PolicyError;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,7 +2,6 @@ package dev.ratchet.security.policy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.schema.AttributeType;
@@ -10,6 +9,7 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
+import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.ratchet.security.policy;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.state.change.EntryId;
 
 /** One caller's rights at one moment. */
 public record Rights(

@@ -1,8 +1,8 @@
 package dev.ratchet.security.policy;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.state.change.EntryId;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

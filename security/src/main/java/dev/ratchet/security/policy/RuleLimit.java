@@ -3,9 +3,9 @@ package dev.ratchet.security.policy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.AttributeState;
 import java.util.Arrays;
 
 /**

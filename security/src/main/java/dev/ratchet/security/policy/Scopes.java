@@ -2,13 +2,13 @@ package dev.ratchet.security.policy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.DeletedName;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

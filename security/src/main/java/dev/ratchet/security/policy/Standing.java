@@ -1,7 +1,7 @@
 package dev.ratchet.security.policy;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.write.request.Refusal;
 
 /** What is left of a sign-in, given what has happened to the account since. */
 public enum Standing {

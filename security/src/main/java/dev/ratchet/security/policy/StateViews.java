@@ -1,21 +1,21 @@
 package dev.ratchet.security.policy;
 
-import static dev.ratchet.directory.request.Refusal.require;
+import static dev.ratchet.write.request.Refusal.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.ControlFlags;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.Refusal;
-import dev.ratchet.directory.request.ValueList;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.Refusal;
+import dev.ratchet.write.request.ValueList;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

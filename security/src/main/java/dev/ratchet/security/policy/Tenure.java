@@ -1,9 +1,9 @@
 package dev.ratchet.security.policy;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.MemberKind;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.MemberKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

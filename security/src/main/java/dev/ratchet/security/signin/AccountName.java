@@ -1,7 +1,6 @@
 package dev.ratchet.security.signin;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.EntryId;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
@@ -13,6 +12,7 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
+import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.ServerWrite;
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.request.WriteResult;
-import dev.ratchet.directory.write.Writer;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.hashing.Entropy;
+import dev.ratchet.write.Writer;
+import dev.ratchet.write.request.ServerWrite;
+import dev.ratchet.write.request.WriteOptions;
+import dev.ratchet.write.request.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -1,7 +1,7 @@
 package dev.ratchet.security.signin;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.request.Refusal;
+import dev.ratchet.write.request.Refusal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,12 +1,6 @@
 package dev.ratchet.security.signin;
 
-import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.request.Requester;
-import dev.ratchet.directory.request.WriteOptions;
-import dev.ratchet.directory.state.AttributeState;
-import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.schema.Types;
@@ -15,6 +9,12 @@ import dev.ratchet.security.hashing.PasswordPool;
 import dev.ratchet.security.password.Digest;
 import dev.ratchet.security.password.StoredPassword;
 import dev.ratchet.security.policy.Account;
+import dev.ratchet.state.AttributeState;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.write.Writer;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.Requester;
+import dev.ratchet.write.request.WriteOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;

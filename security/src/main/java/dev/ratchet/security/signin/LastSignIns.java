@@ -1,10 +1,10 @@
 package dev.ratchet.security.signin;
 
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.write.Writer;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
+import dev.ratchet.write.Writer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

@@ -1,11 +1,8 @@
 package dev.ratchet.security.signin;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.change.Edit;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.platform.Periodic;
 import dev.ratchet.schema.Attr;
@@ -16,6 +13,9 @@ import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.LockEdits;
 import dev.ratchet.security.policy.LockVersion;
 import dev.ratchet.security.policy.Policy;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.write.Writer;
+import dev.ratchet.write.request.Mod;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;

@@ -2,15 +2,15 @@ package dev.ratchet.security.signin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.change.Removals;
 import dev.ratchet.directory.entry.ControlFlags;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.Policy;
+import dev.ratchet.state.change.Removals;
+import dev.ratchet.write.request.Mod;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.unboundid.util.StaticUtils;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.request.Mod;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
+import dev.ratchet.write.request.Mod;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

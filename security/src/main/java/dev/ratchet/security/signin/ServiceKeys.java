@@ -6,8 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.PasswordDate;
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.state.AttributeState;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
@@ -20,6 +18,8 @@ import dev.ratchet.security.password.KerberosRealm;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.GeneralSetting;
+import dev.ratchet.state.AttributeState;
+import dev.ratchet.write.request.Mod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ratchet.directory.request.Mod;
-import dev.ratchet.directory.write.fixture.WritableStore;
+import dev.ratchet.write.fixture.WritableStore;
+import dev.ratchet.write.request.Mod;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.KeyPair;

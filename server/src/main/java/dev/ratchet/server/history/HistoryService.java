@@ -1,7 +1,6 @@
 package dev.ratchet.server.history;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.history.Gap;
 import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
@@ -21,6 +20,7 @@ import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.Setting;
+import dev.ratchet.store.StoreClosedException;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

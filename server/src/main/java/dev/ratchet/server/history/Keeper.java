@@ -1,11 +1,11 @@
 package dev.ratchet.server.history;
 
-import dev.ratchet.directory.storage.StoreClosedException;
 import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
 import dev.ratchet.history.Page;
 import dev.ratchet.history.Query;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.store.StoreClosedException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;

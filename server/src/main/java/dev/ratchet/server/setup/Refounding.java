@@ -1,7 +1,6 @@
 package dev.ratchet.server.setup;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DiskLimits;
 import dev.ratchet.disk.JournalListener;
@@ -9,6 +8,7 @@ import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.replication.record.Identity;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.server.config.ConfigException;
+import dev.ratchet.store.StoreSettings;
 import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,7 +2,6 @@ package dev.ratchet.server.setup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.DiskLimits;
 import dev.ratchet.ldap.settings.LdapSettings;
 import dev.ratchet.ldap.settings.Limits;
@@ -15,6 +14,7 @@ import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
 import dev.ratchet.server.token.GenerationToken;
+import dev.ratchet.store.StoreSettings;
 import dev.ratchet.transfer.storage.StagingRoom;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,7 +1,6 @@
 package dev.ratchet.server.warmup;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.write.Writer;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.PeerlessReplica;
 import dev.ratchet.model.RunId;
@@ -10,6 +9,7 @@ import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.write.Writer;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;

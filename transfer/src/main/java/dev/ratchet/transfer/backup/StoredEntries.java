@@ -1,13 +1,13 @@
 package dev.ratchet.transfer.backup;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.storage.StoreCopy;
-import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.JournalTail;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.replication.record.Mount;
+import dev.ratchet.store.StoreCopy;
+import dev.ratchet.store.StoreSettings;
 import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
 import java.nio.file.Path;

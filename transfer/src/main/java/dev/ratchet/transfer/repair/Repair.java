@@ -1,10 +1,6 @@
 package dev.ratchet.transfer.repair;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.storage.DamagedStoreException;
-import dev.ratchet.directory.storage.StoreCheck;
-import dev.ratchet.directory.storage.StoreCopy;
-import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.DamagedState;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.FileDisk;
@@ -15,6 +11,10 @@ import dev.ratchet.model.NewerFormatException;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.replication.join.Salvage;
 import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.store.DamagedStoreException;
+import dev.ratchet.store.StoreCheck;
+import dev.ratchet.store.StoreCopy;
+import dev.ratchet.store.StoreSettings;
 import dev.ratchet.transfer.storage.DamagedData;
 import dev.ratchet.transfer.storage.Verification;
 import java.io.IOException;

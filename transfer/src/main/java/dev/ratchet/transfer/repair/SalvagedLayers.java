@@ -1,6 +1,5 @@
 package dev.ratchet.transfer.repair;
 
-import dev.ratchet.directory.storage.UnlistedLayer;
 import dev.ratchet.disk.FileDisk;
 import dev.ratchet.model.RunId;
 import dev.ratchet.platform.Failures;
@@ -9,6 +8,7 @@ import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Remains;
 import dev.ratchet.replication.record.LayerOffer;
 import dev.ratchet.replication.record.LayerRef;
+import dev.ratchet.store.UnlistedLayer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

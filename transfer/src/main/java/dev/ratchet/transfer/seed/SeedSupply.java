@@ -1,10 +1,10 @@
 package dev.ratchet.transfer.seed;
 
-import dev.ratchet.directory.storage.StoreCheck;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.model.Format;
 import dev.ratchet.peer.FileLink;
+import dev.ratchet.store.StoreCheck;
 import dev.ratchet.transfer.file.GrowingFile;
 import dev.ratchet.transfer.file.Upload;
 import dev.ratchet.transfer.storage.Storage;

@@ -1,7 +1,6 @@
 package dev.ratchet.transfer.seed;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.storage.StoreCheck;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.FileDisk;
 import dev.ratchet.disk.Folder;
@@ -12,6 +11,7 @@ import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.ReplicaEvent;
+import dev.ratchet.store.StoreCheck;
 import dev.ratchet.transfer.storage.StagingRoom;
 import dev.ratchet.transfer.storage.Verification;
 import java.io.IOException;

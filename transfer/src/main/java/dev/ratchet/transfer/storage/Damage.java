@@ -1,10 +1,10 @@
 package dev.ratchet.transfer.storage;
 
-import dev.ratchet.directory.storage.DamagedStoreException;
 import dev.ratchet.disk.DamagedException;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.NewerFormatException;
 import dev.ratchet.platform.Failures;
+import dev.ratchet.store.DamagedStoreException;
 
 /** Tells damaged data from other failures. */
 public final class Damage {

@@ -1,7 +1,7 @@
 package dev.ratchet.transfer.storage;
 
-import dev.ratchet.directory.storage.StoreCheck;
 import dev.ratchet.disk.DamagedState;
+import dev.ratchet.store.StoreCheck;
 import java.nio.file.Path;
 import java.util.List;
 

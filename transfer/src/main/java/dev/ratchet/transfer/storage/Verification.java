@@ -1,11 +1,11 @@
 package dev.ratchet.transfer.storage;
 
-import dev.ratchet.directory.storage.DamagedStoreException;
-import dev.ratchet.directory.storage.StoreCheck;
 import dev.ratchet.disk.DamagedException;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.FileCheck;
 import dev.ratchet.platform.StartStep;
+import dev.ratchet.store.DamagedStoreException;
+import dev.ratchet.store.StoreCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,9 +3,9 @@ package dev.ratchet.transfer.seed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ratchet.directory.storage.StoreCheck;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.peer.FileLink;
+import dev.ratchet.store.StoreCheck;
 import dev.ratchet.transfer.file.Loopback;
 import dev.ratchet.transfer.storage.StagingRoom;
 import java.io.IOException;

@@ -2,11 +2,11 @@ package dev.ratchet.transfer.storage;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ratchet.directory.storage.StoreSettings;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DiskLimits;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.disk.JournalListener;
+import dev.ratchet.store.StoreSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -1,4 +1,0 @@
-/**
- * What a caller hands to the write path and gets back, with the checks that need no stored entry.
- */
-package dev.ratchet.directory.request;

@@ -1,0 +1,224 @@
+package dev.ratchet.directory.verify;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.published.PublishedState;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Sha256;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.SharedRecord;
+import dev.ratchet.state.StateCodec;
+import dev.ratchet.store.CachedStore;
+import dev.ratchet.store.Database;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.Ids;
+import dev.ratchet.store.Keys;
+import java.security.MessageDigest;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hashes of entries that are equal on servers that have applied the same changes, in any order. A
+ * hash covers the name, values, memberships and stamps, and nothing that folding or a purge alters.
+ * A member by reference counts in the member's hash; one by name, in the group's. An entry's {@link
+ * Displacements displacement} and the faults of its {@link DerivedState} count too, and add nothing
+ * if it has none.
+ */
+@SuppressWarnings("BadInstanceof")
+public final class EntryDigests {
+  private static final int REMEMBERED_GROUPS = 1 << 16;
+  private static final int PAGE_BYTES = 256 << 10;
+  private static final int MAX_PAGES_AHEAD = 8;
+
+  /** Says whether to go on. */
+  public interface Visitor {
+    boolean visit(long id, long hash);
+  }
+
+  private final PublishedState published;
+  private final boolean withDisplacements;
+  private final UnaryOperator<byte[]> view;
+  private final CachedStore store;
+  private final AtomicLongArray liveGroups;
+  private final DerivedState derived;
+
+  private EntryDigests(
+      PublishedState published,
+      long span,
+      boolean withDisplacements,
+      UnaryOperator<byte[]> view,
+      KeySample keys) {
+    this.view = view;
+    this.published = published;
+    this.withDisplacements = withDisplacements;
+    store = published.store();
+    liveGroups = new AtomicLongArray((int) Math.min(span, REMEMBERED_GROUPS - 1) + 1);
+    derived = new DerivedState(published, this::groupLives, keys.among(published.entries()));
+  }
+
+  /**
+   * Visits the live and the faulty entries with IDs in [fromId, toId], in order. All IDs are
+   * positive.
+   */
+  public static void scan(Directory directory, long fromId, long toId, Visitor visitor) {
+    scan(
+        directory,
+        fromId,
+        toId,
+        /* withDisplacements= */ true,
+        UnaryOperator.identity(),
+        KeySample.ALL,
+        Runnable::run,
+        visitor);
+  }
+
+  /**
+   * The same, with the hashing left to {@code hashers}. The caller reads and visits.
+   *
+   * @param view gives what counts of a stored record
+   */
+  public static void scan(
+      Directory directory,
+      long fromId,
+      long toId,
+      boolean withDisplacements,
+      UnaryOperator<byte[]> view,
+      KeySample keys,
+      Executor hashers,
+      Visitor visitor) {
+    long from = Math.max(fromId, 0);
+    if (toId < from) {
+      return;
+    }
+    try {
+      new EntryDigests(directory.published(), toId - from, withDisplacements, view, keys)
+          .scan(from, toId, hashers, visitor);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private void scan(long fromId, long toId, Executor hashers, Visitor visitor) {
+    Queue<CompletableFuture<Ids>> pending = new ArrayDeque<>();
+    for (long from = fromId; ; ) {
+      Page page = new Page(from, toId);
+      pending.add(CompletableFuture.supplyAsync(page::hash, hashers));
+      boolean last = page.bytes < PAGE_BYTES || page.lastId() == toId;
+      while (pending.peek() instanceof CompletableFuture<Ids> next
+          && (last || next.isDone() || pending.size() > MAX_PAGES_AHEAD)) {
+        Ids pairs = pending.remove().join();
+        for (int i = 0; i < pairs.size(); i += 2) {
+          if (!visitor.visit(pairs.get(i), pairs.get(i + 1))) {
+            return;
+          }
+        }
+      }
+      if (last) {
+        return;
+      }
+      from = page.lastId() + 1;
+    }
+  }
+
+  /** The first stored records of a range. */
+  private final class Page {
+    private final Ids ids = new Ids();
+    private final List<byte[]> records = new ArrayList<>();
+    private int bytes;
+
+    Page(long fromId, long toId) {
+      byte[] key = new byte[Long.BYTES];
+      store
+          .database()
+          .sweep(
+              Family.ENTRIES,
+              Keys.number(fromId),
+              Keys.after(Keys.number(toId)),
+              at -> {
+                at.key(key);
+                ids.add(Keys.lastNumber(key));
+                records.add(at.value());
+                bytes += records.getLast().length;
+                return bytes < PAGE_BYTES;
+              });
+    }
+
+    long lastId() {
+      return ids.get(ids.size() - 1);
+    }
+
+    /** Pairs of ID and hash. */
+    Ids hash() {
+      MessageDigest sha = Sha256.newDigest();
+      ByteWriter content = new ByteWriter();
+      Ids pairs = new Ids();
+      Displacements displacements = new Displacements(published);
+      @Nullable Row[] stored = new Row[ids.size()];
+      List<byte[]> names = new ArrayList<>(ids.size());
+      for (int i = 0; i < ids.size(); i++) {
+        if (Row.live(ids.get(i), StateCodec.fold(records.get(i))) instanceof Row row) {
+          stored[i] = row;
+          names.add(DerivedState.nameKey(row));
+        }
+      }
+      Iterator<byte[]> claims = store.database().base().getAll(Family.NAMES, names).iterator();
+      long[] missed =
+          derived.missedBySubstrings(Arrays.stream(stored).filter(Objects::nonNull).toList());
+      for (int i = 0; i < ids.size(); i++) {
+        long id = ids.get(i);
+        Row live = stored[i];
+        byte[] faults = derived.faults(id, live, live == null ? Database.NONE : claims.next());
+        faults = Ids.contains(missed, id) ? Keys.join(faults, Keys.number(id)) : faults;
+        Row row = live == null ? null : Row.live(id, view.apply(live.bytes()));
+        if (row != null) {
+          SharedRecord.write(row, EntryDigests.this::groupLives, content.clear().fixed64(id));
+          sha.update(content.array(), 0, content.size());
+          if (row.isGroup()) {
+            addNamedMembers(id, sha);
+          }
+          int displacement = withDisplacements ? displacements.of(row) : 0;
+          if (displacement != 0) {
+            sha.update((byte) displacement);
+          }
+        }
+        if (row != null || faults.length > 0) {
+          pairs.add(id).add(Keys.numberAt(sha.digest(faults), 0));
+        }
+      }
+      return pairs;
+    }
+  }
+
+  private void addNamedMembers(long group, MessageDigest sha) {
+    store
+        .database()
+        .scanNames(
+            Keys.namedMembers(group),
+            member -> {
+              sha.update(new ByteWriter().bytes(member.key()).bytes(member.value()).toArray());
+              return true;
+            });
+  }
+
+  private boolean groupLives(long group) {
+    int slot = Math.floorMod(group, liveGroups.length());
+    if (liveGroups.getOpaque(slot) == group) {
+      return true;
+    }
+    boolean lives = store.row(group) != null;
+    if (lives) {
+      liveGroups.setOpaque(slot, group);
+    }
+    return lives;
+  }
+}

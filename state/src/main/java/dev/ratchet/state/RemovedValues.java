@@ -1,0 +1,130 @@
+package dev.ratchet.state;
+
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.RulePeriod;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Types;
+import dev.ratchet.state.StampedValues.Element;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.Removals;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/**
+ * Keeps removed values from piling up in a record. Each step is an edit that rides on the entry's
+ * next write, so every server takes it alike.
+ */
+public final class RemovedValues {
+  /** Of one entry's removed values and their stamps, before they are condensed. */
+  static final int MAX_SPELLED_OUT_BYTES = 4096;
+
+  /** Past this they are condensed even if a server is away, and so are definitions. */
+  private static final int MAX_UNSETTLED_BYTES = 256 << 10;
+
+  /** In place of a value's hash, it has the version of the last that was condensed like that. */
+  private static final long UNSETTLED = 0;
+
+  /** Likewise, the version before which the removals were forgotten. A later replace ends it. */
+  private static final long FORGOTTEN = 1;
+
+  private static final int STAMP_BYTES = 48;
+
+  private RemovedValues() {}
+
+  /**
+   * The edits that are due, which are usually none. They change no live value.
+   *
+   * @param settled the version up to which every server's edits of an attribute are here. A later
+   *     removal of a value that named no entry may have yet to meet an add in another form, which
+   *     is costly to find by its hash.
+   */
+  public static List<Edit> tidying(
+      EntryState state, Schema schema, ToLongFunction<StampedValues> settled) {
+    long bytes = spelledOutBytes(state);
+    if (bytes <= MAX_SPELLED_OUT_BYTES) {
+      return List.of();
+    }
+    List<Edit> edits = new ArrayList<>();
+    for (AttributeState attribute : state.attributes) {
+      if (attribute instanceof StampedValues set && !isHistory(set, bytes)) {
+        boolean waits = set.elements().stream().anyMatch(Spellings::isWaitingRemoval);
+        condense(
+            set,
+            schema.attr(set.name()).type(),
+            waits ? settled.applyAsLong(set) : Long.MAX_VALUE,
+            bytes > MAX_UNSETTLED_BYTES,
+            edits);
+      }
+    }
+    return edits;
+  }
+
+  /** Whether a later removal in another form may have been condensed before the value came. */
+  public static boolean mayHaveMissed(StampedValues set, Element element) {
+    return element.present() && set.condensed().covers(UNSETTLED, element.stamp().version() + 1);
+  }
+
+  /** Removed definitions tell what their names meant, and since when a rule has held. */
+  private static boolean isHistory(StampedValues set, long bytes) {
+    return bytes <= MAX_UNSETTLED_BYTES && set.name().equals(Types.ATTRIBUTE_TYPES.name());
+  }
+
+  private static long spelledOutBytes(EntryState state) {
+    long bytes = 0;
+    for (AttributeState attribute : state.attributes) {
+      if (attribute instanceof StampedValues set) {
+        for (Element element : set.elements()) {
+          bytes += element.present() ? 0 : element.value().length + STAMP_BYTES;
+        }
+      }
+    }
+    return bytes;
+  }
+
+  private static void condense(
+      StampedValues set, AttributeType type, long settled, boolean full, List<Edit> edits) {
+    SortedMap<Long, Long> versions = new TreeMap<>();
+    RemovalRules rules = new RemovalRules(set);
+    for (Element element : set.elements()) {
+      if (Spellings.isWaitingRemoval(element) && element.stamp().version() > settled) {
+        if (!full) {
+          continue;
+        }
+        versions.merge(UNSETTLED, element.stamp().version(), Math::max);
+      }
+      if (!element.present()) {
+        versions.merge(set.hash(element.value()), element.stamp().version(), Math::max);
+      }
+      if (Spellings.ruleOf(element, type, rules) instanceof RulePeriod period
+          && !Edit.perValue(set.name())) {
+        // One less, since the same change may have added the value in another spelling.
+        long earlier = element.stamp().version() - 1;
+        versions.merge(Removals.hash(period.normalize(element.value())), earlier, Math::max);
+      }
+    }
+    if (!versions.isEmpty()) {
+      edits.add(new Edit.Condense(set.name(), Removals.of(versions)));
+    }
+  }
+
+  /** Ends the removals before a version, and with them any edit up to it that the set lacks. */
+  public static List<Edit> forget(StampedValues set, AttributeType type, long version) {
+    return List.of(
+        new Edit.Restate(
+            set.name(),
+            version,
+            Spellings.standing(set, type).stream()
+                .filter(element -> element.stamp().version() <= version)
+                .map(Element::value)
+                .toList()),
+        new Edit.Condense(set.name(), Removals.of(List.of(FORGOTTEN), version)));
+  }
+
+  /** Whether what looks like the set's last replace came from {@link #forget}. */
+  public static boolean hasForgotten(StampedValues set) {
+    return set.condensed().versionOf(FORGOTTEN) >= 0;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.ratchet.state;
+
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.state.StampedValues.Element;
+import dev.ratchet.state.change.Edit;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Writes a state's stamps. Each is spelled out once; its repeats and the import's take one byte.
+ */
+final class StampWriter {
+  static final int IMPORT = 0;
+  static final int NEW = 1;
+  static final int FIRST_SEEN = 2;
+
+  /** In place of an attribute's stamp: runs of values follow, each with a length and a stamp. */
+  static final int RUNS = 32;
+
+  private static final int MAX_REMEMBERED = 16;
+
+  final ByteWriter out = new ByteWriter();
+  private final List<Stamp> seen = new ArrayList<>(4);
+
+  void write(Stamp stamp) {
+    if (stamp.compareTo(EntryState.IMPORTED) == 0) {
+      out.varLong(IMPORT);
+      return;
+    }
+    for (int i = 0; i < seen.size(); i++) {
+      if (seen.get(i).compareTo(stamp) == 0) {
+        out.varLong(FIRST_SEEN + i);
+        return;
+      }
+    }
+    stamp.write(out.varLong(NEW));
+    if (seen.size() < MAX_REMEMBERED) {
+      seen.add(stamp);
+    }
+  }
+
+  /** The five sets have a stamp for each live value, and other attributes have runs. */
+  void writeLive(StampedValues set) {
+    if (Edit.perValue(set.name())) {
+      for (Element element : set.elements()) {
+        if (element.present()) {
+          write(element.stamp());
+        }
+      }
+      return;
+    }
+    List<Element> live = new ArrayList<>(set.elements());
+    live.removeIf(element -> !element.present());
+    if (!live.isEmpty() && set.isWhole()) {
+      write(live.getFirst().stamp());
+    } else if (!live.isEmpty()) {
+      writeRuns(live);
+    }
+  }
+
+  private void writeRuns(List<Element> live) {
+    out.varLong(RUNS);
+    for (int from = 0, to; from < live.size(); from = to) {
+      Element first = live.get(from);
+      to = from + 1;
+      while (to < live.size()
+          && live.get(to).stamp().compareTo(first.stamp()) == 0
+          && live.get(to).naming() == first.naming()) {
+        to++;
+      }
+      out.varLong(to - from).flag(first.naming());
+      write(first.stamp());
+    }
+  }
+}

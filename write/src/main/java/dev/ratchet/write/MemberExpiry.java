@@ -1,0 +1,132 @@
+package dev.ratchet.write;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.EndedMembers;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.entry.ShownEnds;
+import dev.ratchet.directory.published.TimedGroups;
+import dev.ratchet.model.Format;
+import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.schema.Times;
+import dev.ratchet.state.GroupEnds;
+import dev.ratchet.state.StoredEnd;
+import dev.ratchet.store.StoreClosedException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Saves that members' time is up. Reads leave them out already; the write tells feeds, polls and
+ * the history. They stay stored until {@link SpentEnds} knows that no server has extended them.
+ */
+public final class MemberExpiry implements Runnable {
+  public static final long PERIOD_MILLIS = 100;
+
+  private static final System.Logger LOG = System.getLogger(MemberExpiry.class.getName());
+  private static final long RETRY_MILLIS = 2000;
+
+  /** An entry's add or undelete can bring a member whose time is up, and leave its group alone. */
+  private static final long REVIEW_MILLIS = 10_000;
+
+  /** Nothing is due among the first {@code come} of these ends before that time. */
+  private record Reviewed(GroupEnds ends, int come, long untilMillis) {}
+
+  private final Directory directory;
+  private final Writer writer;
+  private final ReplicaHandle replica;
+  private final SpentEnds spent;
+
+  /** By each group's ID, the time before which no write to it is begun. */
+  private final Map<Long, Long> heldUntil = new ConcurrentHashMap<>();
+
+  private final Map<Long, Reviewed> reviewed = new HashMap<>();
+
+  /**
+   * How long this server leaves the write to the one that wrote the end. Short draws are rare, so
+   * that few of hundreds of servers come first together.
+   */
+  private final long patienceMillis =
+      (long) (500 + 1000 * Math.log10(ThreadLocalRandom.current().nextDouble(1, 1000)));
+
+  public MemberExpiry(Directory directory, Writer writer, ReplicaHandle replica) {
+    this.directory = directory;
+    this.writer = writer;
+    this.replica = replica;
+    spent = new SpentEnds(writer, replica, 10 * patienceMillis);
+  }
+
+  @Override
+  public void run() {
+    try {
+      if (!replica.knowsTime()) {
+        return;
+      }
+      TimedGroups groups = EndedMembers.of(directory.published());
+      reviewed.keySet().retainAll(groups.ids());
+      for (long id : groups.ids()) {
+        GroupEnds ends = groups.endsOf(id);
+        long now = replica.timeMillis();
+        if (heldUntil.getOrDefault(id, 0L) <= now
+            && !ends.isEmpty()
+            && !isReviewed(id, ends, now)
+            && replica.isCurrent()
+            && directory.get(id) instanceof Entry group) {
+          review(group, ends, now);
+        }
+      }
+      var _ = spent.run(groups);
+    } catch (StoreClosedException runEnded) {
+      // The next run goes on.
+    } catch (RuntimeException e) {
+      LOG.log(System.Logger.Level.ERROR, "could not remove members whose time is up", e);
+    }
+  }
+
+  private boolean isReviewed(long id, GroupEnds ends, long now) {
+    return reviewed.get(id) instanceof Reviewed last
+        && last.ends.equals(ends)
+        && last.come == ends.countUpTo(now)
+        && now < last.untilMillis;
+  }
+
+  private void review(Entry group, GroupEnds ends, long now) {
+    ShownEnds reader = new ShownEnds(new EntryFinder(directory.published()));
+    List<StoredEnd> come =
+        ends.come(now)
+            .filter(end ->
+                !ends.hasReceipt(end)
+                    && reader.memberOf(end) != null
+                    && reader.shows(group, ends, end))
+            .limit(EndChore.AT_ONCE)
+            .toList();
+    long due =
+        come.stream()
+            .mapToLong(end -> end.end().millis() + (wasWrittenHere(end) ? 0 : patienceMillis))
+            .reduce(now + REVIEW_MILLIS, Math::min);
+    if (due > now) {
+      reviewed.put(group.id(), new Reviewed(ends, ends.countUpTo(now), due));
+      return;
+    }
+    heldUntil.put(group.id(), Times.NEVER);
+    var _ =
+        new EndChore(
+                replica.format() >= Format.FIFTH ? EndChore.Step.ANNOUNCE : EndChore.Step.REMOVE,
+                come)
+            .start(group, writer)
+            .thenAccept(result ->
+                heldUntil.compute(
+                    group.id(),
+                    (_, _) ->
+                        result.saved() || result.code().equals(ResultCode.ASSERTION_FAILED)
+                            ? null
+                            : replica.timeMillis() + RETRY_MILLIS));
+  }
+
+  private boolean wasWrittenHere(StoredEnd end) {
+    return end.stamp().origin().equals(replica.sessionToken(0).run());
+  }
+}

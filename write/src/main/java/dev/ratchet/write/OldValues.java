@@ -1,0 +1,148 @@
+package dev.ratchet.write;
+
+import dev.ratchet.directory.entry.Bars;
+import dev.ratchet.directory.entry.BoundUrls;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.UrlRemovals;
+import dev.ratchet.model.Format;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Types;
+import dev.ratchet.state.AttributeState;
+import dev.ratchet.state.StampedValues;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.KeptValues;
+import dev.ratchet.state.change.PasswordLineage;
+import dev.ratchet.state.change.Provenance.Prior;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Notes what one write's edits overwrite, for its {@link Provenance}. */
+final class OldValues {
+  /** They travel to every server with the change. */
+  private static final int MAX_BYTES = 1 << 20;
+
+  private final Reads reads;
+  private long room = MAX_BYTES;
+
+  OldValues(Reads reads) {
+    this.reads = reads;
+  }
+
+  List<Prior> of(Entry before, List<Edit> edits) {
+    List<Prior> priors = new ArrayList<>(edits.size());
+    Map<String, Set<ByteBuffer>> held = new HashMap<>();
+    BiPredicate<String, byte[]> holds =
+        (attribute, value) ->
+            held.computeIfAbsent(
+                    attribute,
+                    _ ->
+                        stored(before, attribute).stream()
+                            .map(ByteBuffer::wrap)
+                            .collect(Collectors.toSet()))
+                .contains(ByteBuffer.wrap(value));
+    for (int i = 0; i < edits.size(); i++) {
+      Edit edit = edits.get(i);
+      boolean changes =
+          switch (edit) {
+            case Edit.Value value ->
+                value.present() != holds.test(value.attribute(), value.value())
+                    || (!value.present() && value.attribute().equals(EndEditor.ATTR.name()));
+            case Edit.NamingValue value -> !holds.test(value.attribute(), value.value());
+            case Edit.Replace _, Edit.Member _, Edit.MemberName _ -> true;
+            default -> false;
+          };
+      if (changes && !reads.idleEdits().contains(edit)) {
+        priors.add(
+            edit instanceof Edit.Replace replace
+                ? replaced(i, replace, before)
+                : new Prior(i, Prior.Kind.IMPLIED, List.of()));
+      }
+    }
+    return priors;
+  }
+
+  /** The same notes for edits that were made from the planned ones, some by restating them. */
+  List<Prior> moved(List<Prior> priors, Entry before, List<Edit> planned, List<Edit> made) {
+    Map<Edit, Prior> noted = new HashMap<>();
+    priors.forEach(prior -> noted.put(planned.get(prior.edit()), prior));
+    List<Prior> moved = new ArrayList<>(priors.size());
+    Set<String> restated = new HashSet<>();
+    for (Edit edit : made) {
+      if (edit instanceof Edit.Restate whole && !planned.contains(whole)) {
+        restated.add(whole.attribute());
+      }
+    }
+    noted
+        .keySet()
+        .removeIf(edit -> edit instanceof Edit.Value value && restated.contains(value.attribute()));
+    for (int i = 0; i < made.size(); i++) {
+      if (noted.get(made.get(i)) instanceof Prior prior) {
+        moved.add(new Prior(i, prior.kind(), prior.values()));
+      } else if (made.get(i) instanceof Edit.Restate whole && !planned.contains(whole)) {
+        moved.add(replaced(i, new Edit.Replace(whole.attribute(), whole.values()), before));
+      }
+    }
+    return moved;
+  }
+
+  private Prior replaced(int position, Edit.Replace edit, Entry before) {
+    if (!reads.stamping().secret().test(before.schema().attr(edit.attribute()).type())) {
+      List<byte[]> old = stored(before, edit.attribute());
+      long bytes = 0;
+      for (byte[] value : old) {
+        bytes += value.length + 1;
+      }
+      if (Arrays.deepEquals(old.toArray(), edit.values().toArray())) {
+        return new Prior(position, Prior.Kind.IMPLIED, List.of());
+      } else if (bytes <= room) {
+        room -= bytes;
+        return new Prior(position, Prior.Kind.LISTED, old);
+      }
+    }
+    return new Prior(position, Prior.Kind.WITHHELD, List.of());
+  }
+
+  KeptValues keptBy(Entry before, List<Edit> edits) {
+    if (reads.stamping().format() < Format.FIFTH) {
+      return KeptValues.NONE;
+    }
+    PasswordLineage passwords = null;
+    for (Edit edit : edits) {
+      if (edit instanceof Edit.Replace replace
+          && replace.attribute().equals(Types.USER_PASSWORD.name())) {
+        passwords = lineage(replace, before);
+      }
+    }
+    return new KeptValues(passwords, reads.keptMembers());
+  }
+
+  private static @Nullable PasswordLineage lineage(Edit.Replace edit, Entry before) {
+    return switch (before.state().attribute(edit.attribute())) {
+      case null -> PasswordLineage.of(null, List.of(), edit.values());
+      case AttributeState.Whole found ->
+          PasswordLineage.of(found.stamp(), found.values(), edit.values());
+      case StampedValues _ -> null;
+    };
+  }
+
+  private static List<byte[]> stored(Entry entry, String attribute) {
+    Attr attr = entry.schema().attr(attribute);
+    if (Bars.mayRestOnCopy(attr)) {
+      return entry.values(attr);
+    }
+    List<byte[]> values =
+        entry.state().attribute(attribute) instanceof AttributeState state
+            ? state.values()
+            : List.of();
+    return attr.equals(BoundUrls.ATTR) ? UrlRemovals.standing(entry, values) : values;
+  }
+}

@@ -1,0 +1,166 @@
+package dev.ratchet.write;
+
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Write;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Name;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Provenance;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.RdnRules;
+import dev.ratchet.write.request.Refusal;
+import dev.ratchet.write.request.ValueList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A modifyDN. Children, groups and DN values refer to the entry by key, and so do not change. */
+final class RenameOperation implements WriteOperation {
+  private final Entry target;
+  private final Reads reads;
+  private final Rdn rdn;
+  private final Name name;
+  private final List<Mod> mods = new ArrayList<>();
+  private final List<Op> marks;
+  private final NameRecords records;
+  private final boolean soleName;
+
+  private final long lastLeft;
+
+  RenameOperation(ParsedWrite.Rename rename, Entry target, Reads reads) throws LDAPException {
+    WriteOperation.requireMovable(target);
+    this.target = target;
+    this.reads = reads;
+    Schema schema = reads.directory().schema();
+    rdn = rename.newDn().rdn();
+    Rdn old = Rdn.of(target.name().rdn());
+    if (target.conflicted()) {
+      // The loser of a name conflict shows a marked value in place of its plain one.
+      mods.addAll(RdnRules.values(Mod.Kind.DELETE, target.dn().rdn(), schema));
+    }
+    for (Mod value : RdnRules.values(Mod.Kind.DELETE, old, schema)) {
+      // One that stays is stamped again, since it may have been there only for the old name.
+      if (target.conflicted() || reads.stamping().byValue(value.attr().type())) {
+        mods.add(new Mod(Mod.Kind.ADD, value.attr(), value.values()));
+      }
+      if (rename.deleteOldRdn()) {
+        mods.add(value);
+      }
+    }
+    mods.addAll(RdnRules.values(Mod.Kind.ADD, rdn, schema));
+    followInName(old, schema.attr("name"));
+    name = RdnRules.of(newParent(rename), rdn);
+    reads.requireFree(rename.newDn(), name, target.id());
+    soleName = reads.requireNoLookAlike(name.parent(), rdn, target.id());
+    // A change of letter case also stamps the name anew, and must not lose it to an old rival.
+    marks = reads.marksForFreeing(target);
+    records = new NameRecords(reads.directory());
+    lastLeft = NameRecords.lastLeft(target.id(), target.hasChildren(), reads.directory());
+
+    checkLevels(rename.newDn());
+    records.rename(target, name);
+  }
+
+  /** An entry from Active Directory stores the value of its RDN as its name. */
+  private void followInName(Rdn old, Attr attr) {
+    List<byte[]> held = target.values(attr);
+    if (held.size() == 1
+        && ValueList.indexOf(attr, held, old.avas().getFirst().value()) == 0
+        && mods.stream().noneMatch(mod -> mod.attr().equals(attr))) {
+      mods.add(new Mod(Mod.Kind.REPLACE, attr, List.of(rdn.avas().getFirst().value())));
+    }
+  }
+
+  private void checkLevels(Dn newDn) throws Refusal {
+    if (newDn.size() > target.dn().size()) {
+      RdnRules.checkLevels(newDn);
+      if (newDn.size() + target.height() > RdnRules.MAX_LEVELS) {
+        throw Refusal.of(
+            ResultCode.UNWILLING_TO_PERFORM,
+            "the move would give an entry a name of more than " + RdnRules.MAX_LEVELS + " levels");
+      }
+    }
+  }
+
+  private long newParent(ParsedWrite.Rename rename) throws Refusal {
+    Dn dn = rename.newDn().parent();
+    if (reads.directory().schema().isSameName(dn, rename.dn().parent())) {
+      // A newer stamp on the parent that closed a cycle would cut that cycle at another entry.
+      long given = target.name().parent();
+      return target.orphaned() && reads.directory().get(given) != null
+          ? EntryId.LOST_AND_FOUND
+          : given;
+    }
+    Dn base = reads.directory().base();
+    if (dn.isWithin(base) != rename.dn().isWithin(base)) {
+      throw Refusal.of(
+          ResultCode.AFFECTS_MULTIPLE_DSAS, "an entry cannot move in or out of " + base);
+    }
+    if (reads.directory().schema().isWithin(dn, rename.dn())) {
+      throw Refusal.of(ResultCode.UNWILLING_TO_PERFORM, "an entry cannot be placed below itself");
+    }
+    Entry parent;
+    try {
+      parent = reads.requireParent(dn, "the new superior does not exist");
+    } catch (Refusal refusal) {
+      // Without the matched DN, which a client would take to be about the entry itself.
+      throw Refusal.of(refusal.getResultCode(), String.valueOf(refusal.getMessage()));
+    }
+    // A move of any ancestor could close a cycle.
+    for (Entry above = parent; above != null; above = reads.directory().get(above.parentId())) {
+      reads.dependOn(ReadKey.place(above.id()));
+    }
+    return parent.id();
+  }
+
+  @Override
+  public Entry target() {
+    return target;
+  }
+
+  @Override
+  public Plan plan(@Nullable Entry current, @Nullable PendingEntry pending) throws LDAPException {
+    Plan plan = new EntryEditor(reads, current, pending).modify(mods, true).check(rdn).finish(rdn);
+    long version = Math.max(plan.seenVersion(), target.nameStamp().version());
+    return new Plan(
+        current, plan.edits(), plan.numbers(), Math.max(version, records.seenVersion()));
+  }
+
+  @Override
+  public long versionToPass() {
+    return lastLeft;
+  }
+
+  @Override
+  public List<Provenance.Overwritten> overwritten(Plan plan) {
+    return List.of(
+        new Provenance.Overwritten(
+            0,
+            target.name(),
+            new OldValues(reads).of(Objects.requireNonNull(plan.before()), plan.edits())));
+  }
+
+  @Override
+  public List<Op> ops(List<Edit> edits, Write.Draft draft, long number) {
+    List<Op> ops = new ArrayList<>();
+    ops.add(new Op.Rename(target.id(), name, edits));
+    ops.addAll(marks);
+    ops.addAll(records.ops());
+    if (soleName) {
+      ops.add(new Op.HeldName(target.id(), name, 0, Op.HeldName.Event.SOLE_NAME));
+    }
+    if (NameRecords.isFirstRename(reads)) {
+      ops.add(new Op.HeldName(target.id(), name, 0, Op.HeldName.Event.FIRST_RENAME));
+    }
+    return ops;
+  }
+}

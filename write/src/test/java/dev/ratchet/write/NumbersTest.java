@@ -1,0 +1,147 @@
+package dev.ratchet.write;
+
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.unit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.Filter;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.fixture.Transfers;
+import dev.ratchet.directory.index.DeletedNumbers;
+import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.store.Family;
+import dev.ratchet.store.KeyValueBatch;
+import dev.ratchet.write.fixture.WritableStore;
+import dev.ratchet.write.request.WriteOptions;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Numbers are used up only as entries get them. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class NumbersTest {
+  private static final long FIRST = 100_000_000;
+
+  @TempDir Path folder;
+  @AutoClose WritableStore server;
+
+  @BeforeEach
+  void start() throws Exception {
+    server = new WritableStore(folder);
+  }
+
+  @Test
+  void aGroupTooLargeForTheTailCostsOneNumber() {
+    String members =
+        IntStream.range(0, 40_000).mapToObj(i -> "|member: cn=" + i).collect(Collectors.joining());
+    server.save("dn: cn=staff,o=h|objectClass: groupOfNames" + members);
+
+    assertThat(numberOfNewGroup("a")).isEqualTo(FIRST + 1);
+  }
+
+  @Test
+  void aBacklogCostsNoNumber() {
+    server.save(modify(BOB, "replace: sn|sn: Healed"));
+    server.writer.journaledInBulk(server.directory.appliedUsn());
+
+    assertThat(numberOfNewGroup("a")).isEqualTo(FIRST);
+  }
+
+  @Test
+  void refusedAddsCostNoNumber() {
+    WriteOptions fails =
+        new WriteOptions(Filter.createPresenceFilter("mail"), false, false, false, false);
+    for (int i = 0; i < 10; i++) {
+      assertThat(server.start(unit("ou=a,o=h"), fails).join().code())
+          .isEqualTo(ResultCode.ASSERTION_FAILED);
+    }
+
+    assertThat(numberOfNewGroup("a")).isEqualTo(FIRST);
+  }
+
+  @Test
+  void oneEntryThatRunsAheadOfThePoolCostsOneNumber() {
+    assertThat(numberOfNewGroup("runner")).isEqualTo(FIRST);
+    for (int i = 20; i > 0; i--) {
+      server.save(modify("cn=runner,o=h", "replace: gidNumber|gidNumber: " + (FIRST + i)));
+    }
+
+    assertThat(numberOfNewGroup("a")).isEqualTo(FIRST + 2);
+  }
+
+  @Test
+  void aLongRunOfTakenNumbersIsPassedInSeveralTurns() {
+    int taken = 300;
+    for (int i = 0; i < taken; i++) {
+      server.save(group("old" + i) + "|gidNumber: " + (FIRST + taken + i));
+    }
+    long checks = server.core.checks();
+
+    assertThat(numberOfNewGroup("a")).isEqualTo(FIRST + 2L * taken);
+    assertThat(server.core.checks() - checks).isGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"in memory", "sealed", "folded", "purged", "hidden"})
+  void aDeletedEntryKeepsItsNumber(String state) {
+    server.save(group("leaver") + "|gidNumber: " + (FIRST + 1));
+    if (state.equals("hidden")) {
+      server.core.originate(new Op.HideTree(server.entry("cn=leaver,o=h").id(), EntryId.BASE, 0));
+    } else {
+      server.save(WritableStore.delete("cn=leaver,o=h"));
+    }
+    switch (state) {
+      case "sealed" -> server.directory.flush();
+      case "folded" -> server.directory.tidy();
+      case "purged" -> server.purge();
+      default -> {}
+    }
+
+    assertThat(numberOfNewGroup("a")).isEqualTo(FIRST + 2);
+  }
+
+  @Test
+  void soDoesOneThatCameInAMount() throws Exception {
+    try (WritableStore other = new WritableStore(folder, 2, server)) {
+      other.save(group("leaver") + "|gidNumber: " + FIRST, WritableStore.delete("cn=leaver,o=h"));
+      Transfers.mountAll(other.directory, server.directory);
+    }
+
+    HeldNumbers held = server.writer.numbers().held;
+    assertThat(held.isComplete(held.notedUsn())).isFalse();
+    held.catchUp().join();
+    assertThat(held.isComplete(held.notedUsn())).isTrue();
+    assertThat(held.contains(Types.GID_NUMBER, Numbers.text(FIRST))).isTrue();
+  }
+
+  @Test
+  void soDoesOneThatAnEarlierReleaseFolded() {
+    server.save(
+        group("leaver") + "|gidNumber: " + (FIRST + 1), WritableStore.delete("cn=leaver,o=h"));
+    server.directory.tidy();
+    KeyValueBatch forget = new KeyValueBatch();
+    forget.delete(Family.META, DeletedNumbers.key(Types.GID_NUMBER, Numbers.text(FIRST + 1)));
+    server.directory.published().write(forget);
+
+    assertThat(numberOfNewGroup("a")).isEqualTo(FIRST + 2);
+  }
+
+  private long numberOfNewGroup(String name) {
+    server.save(group(name));
+    return Long.parseLong(server.values("cn=" + name + ",o=h", "gidNumber").getFirst());
+  }
+
+  private static String group(String name) {
+    return "dn: cn=" + name + ",o=h|objectClass: posixGroup";
+  }
+}

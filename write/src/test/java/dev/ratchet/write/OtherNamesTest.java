@@ -1,0 +1,118 @@
+package dev.ratchet.write;
+
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.CAT;
+import static dev.ratchet.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.rename;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.Filter;
+import dev.ratchet.write.fixture.TwoStores;
+import dev.ratchet.write.request.WriteOptions;
+import org.junit.jupiter.api.Test;
+
+/** Edits of an attribute whose values are stored under a former name, or in both encodings. */
+class OtherNamesTest extends TwoStores {
+  private static final String TEXT = "caseIgnoreMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.15";
+  private static final String DN = "distinguishedNameMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.12";
+
+  @Test
+  void editsUnderANewFirstNameAllHold() {
+    renamed(TEXT, "badge: one|badge: stolen");
+    save(east, modify(BOB, "delete: tag|tag: STOLEN"), modify(BOB, "add: badge|badge: two"));
+    save(west, modify(BOB, "add: tag|tag: three"));
+    assertMerged("tag", "one", "two", "three");
+  }
+
+  @Test
+  void soDoThoseOfValuesThatNameEntries() {
+    renamed(DN, "badge: " + ANN + "|badge: " + CAT);
+    save(east, modify(BOB, "delete: tag|tag: " + CAT + "|-|add: tag|tag: " + BOB));
+    save(west, modify(BOB, "add: tag|tag: " + NURSES), rename(ANN, "uid=anna", null));
+    assertMerged("tag", "uid=anna,ou=icu,o=h", BOB, NURSES);
+  }
+
+  @Test
+  void soDoThoseOfAServerThatLacksTheNewName() {
+    defined(TEXT, "badge: one|badge: stolen");
+    save(east, define("( 'tag' 'badge' )", TEXT));
+    save(west, modify(BOB, "delete: badge|badge: stolen|-|add: badge|badge: two"));
+    save(east, modify(BOB, "add: tag|tag: three"));
+    assertMerged("tag", "one", "two", "three");
+  }
+
+  @Test
+  void theLaterSingleValueWinsUnderEitherName() {
+    defined(TEXT + " SINGLE-VALUE", "badge: 0");
+    save(east, modify(ANN, "add: objectClass|objectClass: extensibleObject"));
+    exchange();
+    save(east, define("( 'tag' 'badge' )", TEXT + " SINGLE-VALUE"));
+    save(east, modify(BOB, "replace: tag|tag: 1"));
+    save(west, modify(BOB, "replace: badge|badge: 2"), modify(ANN, "replace: badge|badge: 3"));
+    save(east, modify(ANN, "replace: tag|tag: 4"));
+    assertMerged("tag", "2");
+    assertThat(west.values(ANN, "tag")).containsExactly("4");
+  }
+
+  @Test
+  void aValueCanBeRespelt() {
+    renamed(TEXT, "badge: one|badge: two");
+    save(east, modify(BOB, "delete: tag|tag: ONE|-|add: tag|tag: ONE"));
+    assertMerged("tag", "ONE", "two");
+  }
+
+  @Test
+  void aConditionalWriteDeletesUnderBothNames() {
+    renamed(TEXT, "badge: one|badge: two");
+    save(east, modify(BOB, "add: tag|tag: three"));
+    passOnBoth(1000);
+    var ifHeld = new WriteOptions(Filter.equals("tag", "one"), false, false, false, false);
+    String swap = modify(BOB, "delete: tag|tag: one|tag: three|-|add: tag|tag: four");
+    assertThat(east.start(swap, ifHeld.needingOwner()).join().saved()).isTrue();
+    assertMerged("tag", "two", "four");
+  }
+
+  @Test
+  void editsOfCertificatesInBothEncodingsAllHold() {
+    save(east, certificate("add", "0"));
+    save(west, modify(BOB, "add: userCertificate|userCertificate: 1|userCertificate: 4"));
+    exchange();
+    save(east, certificate("add", "2"), certificate("delete", "4"), certificate("delete", "0"));
+    save(west, certificate("add", "3"));
+    assertMerged("userCertificate;binary", "2", "3");
+    assertMerged("userCertificate", "1");
+  }
+
+  private static String certificate(String verb, String value) {
+    return modify(BOB, verb + ": userCertificate;binary|userCertificate;binary: " + value);
+  }
+
+  private static String define(String names, String kind) {
+    return modify(
+        "cn=schema",
+        "replace: attributeTypes|attributeTypes: ( 1.3.6.1.4.1.32473.1 NAME %s EQUALITY %s )"
+            .formatted(names, kind));
+  }
+
+  private void defined(String kind, String values) {
+    save(
+        east,
+        define("'badge'", kind),
+        modify(BOB, "add: objectClass|objectClass: extensibleObject|-|add: badge|" + values));
+    exchange();
+  }
+
+  private void renamed(String kind, String values) {
+    defined(kind, values);
+    save(east, define("( 'tag' 'badge' )", kind));
+    exchange();
+  }
+
+  private void assertMerged(String attribute, String... values) {
+    exchange();
+    assertThat(east.values(BOB, attribute)).containsExactlyInAnyOrder(values);
+    assertThat(west.values(BOB, attribute)).containsExactlyInAnyOrder(values);
+  }
+}

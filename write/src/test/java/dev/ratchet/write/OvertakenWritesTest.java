@@ -1,0 +1,240 @@
+package dev.ratchet.write;
+
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.CAT;
+import static dev.ratchet.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.write.fixture.WritableStore.delete;
+import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.waited;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.model.Format;
+import dev.ratchet.write.request.WriteOptions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write that has waited with no stall is dated by its arrival, and undoes no newer one. */
+class OvertakenWritesTest extends StallingServer {
+  @Test
+  void oneThatHasWaitedHereLosesToANewerWriteThatArrivesLater() {
+    there.core.pass(500);
+    there.save(modify(ANN, "replace: title|title: newer"));
+    here.core.pass(1000);
+    assertThat(afterWaiting(1000, modify(ANN, "replace: title|title: older")))
+        .isEqualTo(ResultCode.SUCCESS);
+    here.core.pull(there.core);
+    assertThat(here.values(ANN, "title")).containsExactly("newer");
+  }
+
+  @Test
+  void andIsRefusedIfThatHasArrivedAlready() {
+    here.save(modify(ANN, "replace: sn|sn: before"));
+    there.core.pass(500);
+    there.save(modify(ANN, "replace: title|title: newer"));
+    here.core.pass(1000);
+    here.core.pull(there.core);
+    assertThat(afterWaiting(1000, modify(ANN, "replace: title|title: older")))
+        .isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(afterWaiting(1000, modify(ANN, "replace: sn|sn: unopposed")))
+        .isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void butNotForOneThatWasAheadOfItInTheQueue() {
+    here.core.pass(110);
+    assertThat(afterWaiting(110, modify(ANN, "replace: title|title: first")))
+        .isEqualTo(ResultCode.SUCCESS);
+    here.core.pass(30);
+    assertThat(afterWaiting(130, modify(ANN, "replace: title|title: second")))
+        .isEqualTo(ResultCode.SUCCESS);
+    assertThat(here.values(ANN, "title")).containsExactly("second");
+  }
+
+  @Test
+  void norForAnOlderOneThatAnotherServerStampedLate() {
+    there.core.pass(1000);
+    for (int i = 0; i < 300; i++) {
+      String member = (i % 2 == 0 ? "add" : "delete") + ": member|member: " + BOB;
+      for (String write :
+          List.of(modify(ANN, "replace: displayName|displayName: " + i), modify(NURSES, member))) {
+        assertThat(there.start(write, WriteOptions.NONE.forRequester(waited(1000))).join().saved())
+            .as(i + write)
+            .isTrue();
+      }
+    }
+    here.core.pass(1000);
+    here.core.pull(there.core);
+
+    String next = modify(ANN, "replace: displayName|displayName: next");
+    assertThat(afterWaiting(1500, next)).isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(afterWaiting(1000, next)).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void norForANewerEditOfAnotherValue() {
+    here.core.pass(500);
+    here.save(modify(ANN, "add: description|description: newer"));
+    here.core.pass(500);
+
+    assertThat(afterWaiting(1000, modify(ANN, "add: description|description: older")))
+        .isEqualTo(ResultCode.SUCCESS);
+    for (String edit : List.of("delete: description|description: NEWER", "delete: description")) {
+      assertThat(afterWaiting(1000, modify(ANN, edit))).isEqualTo(ResultCode.UNAVAILABLE);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewerRemovalOfItsMembersEndOvertakesAnEnd(boolean ofAll) {
+    here.save(modify(NURSES, endOf(ANN, "add", 2090)));
+    here.core.pass(500);
+    here.save(modify(NURSES, ofAll ? "delete: ratchetMemberEnd" : endOf(ANN, "delete", 2090)));
+    here.core.pass(500);
+
+    assertThat(afterWaiting(1000, modify(NURSES, endOf(ANN, "add", 2091))))
+        .isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(afterWaiting(400, modify(NURSES, endOf(ANN, "add", 2091))))
+        .isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void aNewerRemovalOfAllEndsAlsoOvertakesTheFirstEndOfAnotherMember() {
+    here.save(modify(NURSES, "add: member|member: " + CAT + "|-|" + endOf(CAT, "add", 2090)));
+    here.core.pass(500);
+    here.save(modify(NURSES, "delete: ratchetMemberEnd"));
+    here.core.pass(500);
+
+    assertThat(afterWaiting(1000, modify(NURSES, endOf(ANN, "add", 2091))))
+        .isEqualTo(ResultCode.UNAVAILABLE);
+  }
+
+  @Test
+  void neitherAnotherMembersEndNorOneThatWasAheadOvertakesAnEnd() {
+    here.save(modify(NURSES, "add: member|member: " + CAT + "|-|" + endOf(CAT, "add", 2090)));
+    here.core.pass(500);
+    here.save(modify(NURSES, endOf(CAT, "delete", 2090)));
+    here.core.pass(500);
+
+    assertThat(
+            List.of(
+                endOf(ANN, "add", 2091),
+                endOf(ANN, "delete", 2091),
+                endOf(ANN, "add", 2092),
+                "delete: ratchetMemberEnd",
+                endOf(ANN, "add", 2093)))
+        .map(edit -> afterWaiting(1000, modify(NURSES, edit)))
+        .containsOnly(ResultCode.SUCCESS);
+  }
+
+  private static String endOf(String member, String edit, int year) {
+    return "%s: ratchetMemberEnd|ratchetMemberEnd: %d0101000000Z %s".formatted(edit, year, member);
+  }
+
+  @Test
+  void anIncrementFollowsANewerValueButExcusesNoOtherEdit() {
+    here.core.pass(500);
+    here.save(
+        modify(
+            ANN,
+            "add: objectClass|objectClass: extensibleObject|-|replace: shadowMax|shadowMax: 7|-|replace: title|title: newer"));
+    here.core.pass(500);
+    WriteOptions late = WriteOptions.NONE.forRequester(waited(1000)).needingOwner();
+    String increment = modify(ANN, "increment: shadowMax|shadowMax: 1");
+
+    assertThat(here.start(increment + "|-|replace: title|title: older", late).join().code())
+        .isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(here.start(increment, late).join().saved()).isTrue();
+    assertThat(here.values(ANN, "shadowMax")).containsExactly("8");
+  }
+
+  @Test
+  void beforeTheFifthFormatThoseAheadInTheOwnersQueueAreNotNewer() {
+    here.core.format = Format.FOURTH;
+    here.core.pass(1000);
+    WriteOptions queued = WriteOptions.NONE.forRequester(waited(1000)).needingOwner();
+
+    for (String title : List.of("first", "second")) {
+      assertThat(here.start(modify(ANN, "replace: title|title: " + title), queued).join().code())
+          .isEqualTo(ResultCode.SUCCESS);
+    }
+  }
+
+  @Test
+  void anAddBelowItsTopDoesNotOvertakeATreeDelete() throws InterruptedException {
+    here.core.pass(500);
+    here.core.hold();
+    long checks = here.core.checks();
+    var add = here.start(person("uid=new,ou=lab,o=h"));
+    here.core.awaitCheck(checks + 1);
+    var tree = here.start(delete("ou=lab,o=h"), TREE_DELETE.forRequester(waited(500)));
+    here.core.awaitCheck(checks + 2);
+    here.core.release();
+    assertThat(List.of(add, tree)).allMatch(write -> write.join().saved());
+  }
+
+  @Test
+  void unlessItCameWhileTheDeleteWaitedToBegin() {
+    here.core.pass(500);
+    here.save(person("uid=new,ou=lab,o=h"));
+    here.core.pass(500);
+    var tree = here.start(delete("ou=lab,o=h"), TREE_DELETE.forRequester(waited(1000)));
+    assertThat(tree.join().code()).isEqualTo(ResultCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aNamesakeOvertakesAWriteThatNamesIt() {
+    here.core.pass(500);
+    here.save(delete(CAT), person(CAT));
+    here.core.pass(500);
+    assertThat(
+            List.of(
+                modify(CAT, "add: title|title: nurse"),
+                modify(NURSES, "add: member|member: " + CAT),
+                modify(ANN, "add: manager|manager: " + CAT)))
+        .map(write -> afterWaiting(1000, write))
+        .containsOnly(ResultCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aNewerEditOvertakesADeleteAndOneThatWasAheadOfItDoesNot() {
+    here.core.pass(500);
+    here.save(
+        modify(ANN, "replace: title|title: rehired"),
+        modify(BOB, "add: description|description: rehired"));
+    here.core.pass(500);
+    assertThat(afterWaiting(1000, modify(CAT, "replace: title|title: leaver")))
+        .isEqualTo(ResultCode.SUCCESS);
+
+    assertThat(afterWaiting(1000, delete(ANN))).isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(afterWaiting(1000, delete(BOB))).isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(afterWaiting(1000, delete(CAT))).isEqualTo(ResultCode.SUCCESS);
+    assertThat(afterWaiting(500, delete(ANN))).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void aNewEntryOfItsNameOvertakesADelete() {
+    here.core.pass(500);
+    here.save(delete(BOB), person(BOB));
+    here.core.pass(500);
+    assertThat(afterWaiting(1000, delete(BOB))).isEqualTo(ResultCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aSlowTurnDoesNotDateAWriteBeforeItsClientsLastOne() {
+    here.save(modify(ANN, "replace: title|title: first"));
+    here.core.pass(300);
+    here.core.turnMillis = 200;
+    assertThat(afterWaiting(300, modify(ANN, "replace: title|title: second")))
+        .isEqualTo(ResultCode.SUCCESS);
+    assertThat(here.values(ANN, "title")).containsExactly("second");
+  }
+
+  private ResultCode afterWaiting(long millis, String ldif) {
+    return here.start(ldif, WriteOptions.NONE.forRequester(waited(millis))).join().code();
+  }
+}
