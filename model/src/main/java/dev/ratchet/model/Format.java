@@ -17,7 +17,10 @@ public final class Format {
   /** The newest that 0.6.0 reads. */
   public static final int FOURTH = 4;
 
+  /** The newest that 0.7.0 reads. */
   public static final int FIFTH = 5;
+
+  public static final int SIXTH = 6;
 
   /** Older data is still read, but nothing older is written. */
   public static final int OLDEST_WRITTEN = THIRD;
@@ -25,7 +28,7 @@ public final class Format {
   /** A peer that cannot read this format is refused. */
   public static final int OLDEST_SPOKEN = FOURTH;
 
-  public static final int NEWEST = FIFTH;
+  public static final int NEWEST = SIXTH;
 
   private Format() {}
 }
