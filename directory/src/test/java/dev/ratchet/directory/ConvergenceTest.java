@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.fixture.Fixture;
+import dev.ratchet.directory.recycle.OldUndeletes;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.model.Change;
@@ -165,7 +166,7 @@ class ConvergenceTest {
       pullAll(servers);
       for (long id : undeletes ? deleted : List.<Long>of()) {
         if (Tombstone.of(servers.getLast().store.directory, id) instanceof Tombstone kept) {
-          write(servers.getLast(), 20 + step++, kept.undeletion(kept.name(), Format.NEWEST));
+          write(servers.getLast(), 20 + step++, kept.undeletion(kept.name()));
         }
       }
       pullAll(servers);
@@ -219,7 +220,7 @@ class ConvergenceTest {
           version,
           kept == null
               ? List.of(op(server))
-              : kept.undeletion(kept.name(), version % 2 == 0 ? Format.FOURTH : Format.FIFTH));
+              : OldUndeletes.of(kept, version % 2 == 0 ? Format.FOURTH : Format.FIFTH));
     }
   }
 

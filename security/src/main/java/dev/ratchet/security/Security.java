@@ -512,7 +512,7 @@ public final class Security implements AutoCloseable {
   private WriteAccess guard(ParsedWrite update, ReadAccess reading) throws LDAPException {
     WriteAccess access = new WriteAccess(update, reading, directory, configuration, callers, clock);
     access.begin();
-    ConfigurationCheck.checkFormat(update, replica.format());
+
     return access;
   }
 

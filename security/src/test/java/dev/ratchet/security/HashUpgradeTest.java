@@ -7,7 +7,6 @@ import static dev.ratchet.write.fixture.WritableStore.modify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.model.Format;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.write.request.WriteOptions;
 import org.junit.jupiter.api.Test;
@@ -105,12 +104,10 @@ class HashUpgradeTest extends TwoServers {
   }
 
   @Test
-  void noneIsMadeForAWrongPasswordOrBesideAnOlderServer() throws Exception {
+  void noneIsMadeForAWrongPassword() throws Exception {
     server.security.upgradeFastHashes();
     assertThat(server.signsIn(BOB, "wrong")).isFalse();
-    server.core.format = Format.THIRD;
-    server.signIn(BOB);
-    server.core.format = Format.FOURTH;
+
     upgrade(ANN);
     assertThat(server.values(BOB, "userPassword").getFirst()).startsWith("{SSHA512}");
   }

@@ -131,18 +131,18 @@ class MergedEndsTest extends TimedGroupServers {
   }
 
   @Test
-  void format4StoresOnlyWhatItsServersRead() throws Exception {
+  void anEndOfFormat4StillComes() throws Exception {
     server.core.format = Format.FOURTH;
     edit(server, add(CAT));
     edit(server, remove(CAT));
     edit(server, add(CAT), end(1, CAT));
-    edit(server, add(CAT));
+    server.core.format = Format.NEWEST;
     assertThat(server.entry(CAT).state().links()).hasSize(1).noneMatch(MemberLink::isRepeat);
     assertThat(server.entry(NURSES).state().attribute(ENDS).values())
         .contains(endsOf(server, CAT).getFirst().getBytes(UTF_8));
     pass(2 * HOUR);
     awaitLeaving(server, CAT);
-    assertThat(server.entry(CAT).state().links()).noneMatch(MemberLink::present);
+    assertAfterHeal(CAT, false);
   }
 
   @Test

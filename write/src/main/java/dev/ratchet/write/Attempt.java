@@ -6,7 +6,6 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.ShownEnds;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Invariant;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.model.Stamp;
@@ -266,10 +265,7 @@ final class Attempt implements Write {
       edits = guarded(edits, before, draft);
     }
     Stamp stamp = new Stamp(version, draft.timeMillis(), draft.run(), draft.usn());
-    if (before != null
-        && resolved instanceof ModifyOperation
-        && needsOwner()
-        && draft.format() >= Format.FOURTH) {
+    if (before != null && resolved instanceof ModifyOperation && needsOwner()) {
       DependentEdits dependent = new DependentEdits(before, stamp, directory.schema());
       List<Edit> placed = dependent.placed(edits, job, reads.stamping());
       if (dependent.isTooSoon()) {
@@ -295,10 +291,8 @@ final class Attempt implements Write {
       }
     }
     preRead = job.options().preRead() ? before : null;
-    boolean saysDate = draft.format() >= Format.FIFTH && WriteDates.mustSay(arrived, stamp);
-    List<String> wholeSets = draft.format() >= Format.FIFTH ? job.wholeSets() : List.of();
     byte[] payload =
-        encode(ops, draft.format(), saysDate ? stamp.timeMillis() - arrived : 0, wholeSets);
+        encode(ops, WriteDates.mustSay(arrived, stamp) ? stamp.timeMillis() - arrived : 0);
     Invariant.check(Payload.format(payload) <= draft.format(), "every server can read a change");
     job.guard().confirm();
     if (number != Draft.NO_ID) {
@@ -346,9 +340,7 @@ final class Attempt implements Write {
 
   /** The wait runs until now, while the draft's time is that of the start of its turn. */
   private long arrivedMillis(Draft draft) {
-    // While changes cannot say their dates, those ahead in the owner's queue would seem newer.
-    boolean undated = job.options().needsOwner() && draft.format() < Format.FIFTH;
-    long waited = undated ? 0 : job.waitedMillis();
+    long waited = job.waitedMillis();
     return waited == 0
         ? draft.timeMillis()
         : Math.min(draft.timeMillis(), writer.timeMillis() - waited);
@@ -381,30 +373,27 @@ final class Attempt implements Write {
   private List<Edit> guarded(List<Edit> checked, Entry before, Draft draft) {
     List<Edit> edits = new ArrayList<>(checked.size());
     for (Edit edit : checked) {
-      edits.add(job.guard().versioned(edit, before, draft.timeMillis(), draft.format()));
+      edits.add(job.guard().versioned(edit, before, draft.timeMillis()));
     }
-    edits.addAll(job.guard().ownEdits(before, draft.timeMillis(), draft.format()));
+    edits.addAll(job.guard().ownEdits(before, draft.timeMillis()));
     return edits;
   }
 
-  private byte[] encode(List<Op> ops, int format, long waitedMillis, List<String> wholeSets)
-      throws Refusal {
+  private byte[] encode(List<Op> ops, long waitedMillis) throws Refusal {
     if (ChangeSize.parts(ops) <= ChangeSize.MAX_PARTS) {
       Author author =
           new Author(job.guard().author(), job.guard().proxy(), job.options().command());
       byte[] payload =
-          format < Format.FOURTH
-              ? Payload.encode(ops)
-              : Payload.encode(
-                  ops,
-                  new Provenance(
-                      author,
-                      writer.serverName(),
-                      overwritten,
-                      waitedMillis,
-                      wholeSets,
-                      job.options().requester().forwardId(),
-                      kept));
+          Payload.encode(
+              ops,
+              new Provenance(
+                  author,
+                  writer.serverName(),
+                  overwritten,
+                  waitedMillis,
+                  job.wholeSets(),
+                  job.options().requester().forwardId(),
+                  kept));
       if (payload.length <= ChangeSize.MAX_BYTES) {
         return payload;
       }

@@ -6,7 +6,6 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.tree.HiddenTrees;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
 import dev.ratchet.state.change.Edit;
@@ -57,11 +56,11 @@ final class DeleteOperation implements WriteOperation {
     WriteOperation.requireMovable(target);
     int readForTop = reads.keys().size();
     last = doomed == null || (collectListed(doomed) && collectBelow(target.id()));
-    hides = !last && tree == null && reads.stamping().format() >= Format.FOURTH;
+    hides = !last && tree == null;
     if (last) {
       reads.dependOn(ReadKey.children(target.id()));
       deletes.add(target);
-    } else if (doomed != null && hides && reads.stamping().format() >= Format.FIFTH) {
+    } else if (doomed != null && hides) {
       listed = doomed.listForHiding(reads.directory(), target, guard);
     } else if (doomed != null) {
       doomed.list(reads.directory(), target, guard);

@@ -2,7 +2,6 @@ package dev.ratchet.write;
 
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.IdSet;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.state.change.Op;
 import java.util.ArrayList;
@@ -54,8 +53,7 @@ final class Deletes {
   /** For an entry that has no name to give up, since another request has deleted it too. */
   void add(long id) {
     deleted.add(id);
-    ops.add(
-        new Op.Delete(id, author, tree, tree == null || reads.stamping().format() < Format.FIFTH));
+    ops.add(new Op.Delete(id, author, tree, tree == null));
   }
 
   /** An orphan may have lost only to another orphan, who is no rival once its parent is back. */

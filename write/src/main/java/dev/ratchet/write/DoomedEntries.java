@@ -78,13 +78,10 @@ final class DoomedEntries {
     return hidden;
   }
 
-  /**
-   * Before format 5, it lists the subtree once. Every right is checked now, so that a refusal
-   * deletes nothing.
-   */
+  /** Lists the subtree of a hidden tree of format 4, which came without a list. */
   void list(Directory directory, Entry top, WriteGuard guard) throws LDAPException {
     // The first step of a hidden tree goes at once, so that no other server takes the work over.
-    boolean firstHiddenStep = hidden != null && !hasStepped;
+    boolean firstHiddenStep = !hasStepped;
     hasStepped = true;
     this.top = top.id();
     if (ids.size() > 0 || firstHiddenStep) {

@@ -30,8 +30,7 @@ record EndChore(Step step, List<StoredEnd> ends) implements WriteGuard {
   enum Step {
     /** Dates the group, and tells the history that the members have left. */
     ANNOUNCE,
-    /** Format 4 has no receipts. It removes the members at once, with their ends. */
-    REMOVE,
+
     DISCARD_MEMBERS,
     DISCARD_ENDS
   }
@@ -41,7 +40,7 @@ record EndChore(Step step, List<StoredEnd> ends) implements WriteGuard {
     Directory directory = writer.directory();
     Map<Long, Dn> members = new HashMap<>();
     for (StoredEnd end : ends) {
-      if ((step == Step.REMOVE || step == Step.DISCARD_MEMBERS)
+      if (step == Step.DISCARD_MEMBERS
           && directory.get(end.end().member()) instanceof Entry member) {
         members.put(member.id(), member.dn());
       }
@@ -69,13 +68,13 @@ record EndChore(Step step, List<StoredEnd> ends) implements WriteGuard {
     } else if (step == Step.ANNOUNCE) {
       editor.announce(ends);
     } else if (step != Step.DISCARD_MEMBERS) {
-      ends.forEach(end -> editor.remove(end.value(), isNews()));
+      ends.forEach(end -> editor.remove(end.value(), false));
     }
   }
 
   /** Whether the history is to show it. */
   boolean isNews() {
-    return step == Step.ANNOUNCE || step == Step.REMOVE;
+    return step == Step.ANNOUNCE;
   }
 
   @Override

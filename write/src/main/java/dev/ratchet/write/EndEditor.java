@@ -6,9 +6,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.ShownEnds;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
-import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.AttributeState;
 import dev.ratchet.state.GroupEnds;
@@ -38,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  * Works out what one write stores about the ends of a group's members: see {@link
  * StoredEnd#countsFor}. An edit of an end writes no member, and an edit of a member no end, unless
  * it begins a new membership. So neither can undo the other's edit on another server.
- *
- * <p>A server that knows only format 4 removes a member together with its end, so under that format
- * each is stamped again with the other.
  */
 final class EndEditor {
   static final Attr ATTR = Types.MEMBER_END.attr();
@@ -50,7 +45,6 @@ final class EndEditor {
   private final GroupEnds held;
   private final RequestedEnds requested;
   private final long now;
-  private final boolean apart;
 
   private final Map<ByteBuffer, byte[]> removed = new LinkedHashMap<>();
   private final List<byte[]> added = new ArrayList<>(0);
@@ -73,7 +67,6 @@ final class EndEditor {
     requested =
         new RequestedEnds(reads, ends, end -> group != null && reader.shows(group, ends, end));
     now = EndedMembers.of(published).nowMillis();
-    apart = reads.stamping().format() >= Format.FIFTH;
   }
 
   boolean hasEnded(long id) {
@@ -176,7 +169,7 @@ final class EndEditor {
           Math.max(over + 1, counting.stream().mapToLong(StoredEnd::moment).reduce(now, Math::min));
     }
     // An operator's command puts back the membership that was.
-    if (apart && over > 0 && !reads.copiesValues()) {
+    if (over > 0 && !reads.copiesValues()) {
       breaks.add(new Edit.Member(MemberLink.BREAK, member.id(), false, over));
     }
     seenVersion = Math.max(seenVersion, over - 1);
@@ -188,16 +181,11 @@ final class EndEditor {
   private void goOn(Entry member, MemberChange change, List<StoredEnd> counting) throws Refusal {
     Set<MemberEnd> before = endsIn(counting);
     Set<MemberEnd> after = Objects.requireNonNullElse(requested.of(member.uuid()), before);
-    if (!after.equals(before) || requested.adds(member.uuid()) || (!apart && change.named())) {
+    if (!after.equals(before) || requested.adds(member.uuid())) {
       seenVersion = Math.max(seenVersion, change.version());
       removeAll(member, change);
       long basis = Math.max(change.version(), lastBreak(member));
       add(after, member.id(), change.named() ? Math.max(basis, now) : basis);
-    }
-    if (!apart && earliest(after) > earliest(before)) {
-      for (MemberEditor editor : editors) {
-        editor.stampAgain(member);
-      }
     }
   }
 
@@ -205,9 +193,6 @@ final class EndEditor {
   private void stayOut(Entry member, MemberChange change, List<StoredEnd> counting) throws Refusal {
     addWithoutMember(member.uuid(), member.id());
     if (change.isStored() || !change.wasStored()) {
-      return;
-    } else if (!apart) {
-      removeAll(member, change);
       return;
     }
     for (StoredEnd end : counting) {
@@ -253,10 +238,6 @@ final class EndEditor {
     return stored.stream().map(StoredEnd::end).collect(Collectors.toSet());
   }
 
-  private static long earliest(Set<MemberEnd> ends) {
-    return ends.stream().mapToLong(MemberEnd::millis).min().orElse(Times.NEVER);
-  }
-
   private void removeAll(Entry member, MemberChange change) {
     for (StoredEnd end : held.of(member.uuid())) {
       remove(end.value(), change.wasStored() && counts(end, member) && !held.hasReceipt(end));
@@ -271,7 +252,7 @@ final class EndEditor {
   }
 
   private void add(Set<MemberEnd> ends, long id, long basis) {
-    ends.forEach(end -> added.add(apart ? StoredEnd.value(end, id, basis) : end.value()));
+    ends.forEach(end -> added.add(StoredEnd.value(end, id, basis)));
   }
 
   /** Whether the group must have the class by which ends are found. */

@@ -254,9 +254,8 @@ final class EntryEditor {
         removed.add(value.value());
       }
     }
-    if (!removed.isEmpty()
-        && reads.stamping().recordsMeanings()
-        && attr.type().ruleSinceMillis() < Long.MAX_VALUE) {
+    if (!removed.isEmpty() && attr.type().ruleSinceMillis() < Long.MAX_VALUE) {
+
       edits.add(RemovalRules.record(attr, removed));
     }
   }

@@ -5,7 +5,6 @@ import dev.ratchet.directory.dynamic.DynamicGroup;
 import dev.ratchet.directory.dynamic.DynamicGroups;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.Members;
-import dev.ratchet.model.Format;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.EntryState;
 import dev.ratchet.state.MemberLink;
@@ -44,11 +43,9 @@ final class FrozenMembers {
     this.writer = writer;
   }
 
-  /** False if it is worth trying again. A server that knows only format 3 computes no members. */
+  /** False if it is worth trying again. */
   boolean removeAll() throws InterruptedException, ExecutionException {
-    if (writer.newReads().stamping().format() < Format.FOURTH) {
-      return false;
-    }
+
     boolean done = true;
     for (DynamicGroup group : new DynamicGroups(directory).all()) {
       if (directory.get(group.id()) instanceof Entry entry

@@ -101,10 +101,10 @@ final class MemberEditor {
    * way.
    */
   private Edit repeated(MemberValue value) {
-    if (spent.contains(value.key()) && stored.marksRepeats()) {
+    if (spent.contains(value.key())) {
       return LeastVersions.at(version(value) + 1, value.edit());
     }
-    if (!(value.edit() instanceof Edit.Member link && link.present() && stored.marksRepeats())) {
+    if (!(value.edit() instanceof Edit.Member link && link.present())) {
       return value.edit();
     }
     long began =
@@ -180,13 +180,6 @@ final class MemberEditor {
       set(form, false);
       spent.add(form.key());
     }
-  }
-
-  /** Stamps the entry's values again, as they are. */
-  void stampAgain(Entry member) throws Refusal {
-    stored.forms(member.dnBytes()).all().stream()
-        .filter(this::has)
-        .forEach(form -> named.put(form.key(), form));
   }
 
   /** Another server may hold a removed text as a reference, so that is removed too. */

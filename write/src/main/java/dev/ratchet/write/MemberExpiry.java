@@ -7,7 +7,6 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.ShownEnds;
 import dev.ratchet.directory.published.TimedGroups;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.schema.Times;
 import dev.ratchet.state.GroupEnds;
@@ -113,9 +112,7 @@ public final class MemberExpiry implements Runnable {
     }
     heldUntil.put(group.id(), Times.NEVER);
     var _ =
-        new EndChore(
-                replica.format() >= Format.FIFTH ? EndChore.Step.ANNOUNCE : EndChore.Step.REMOVE,
-                come)
+        new EndChore(EndChore.Step.ANNOUNCE, come)
             .start(group, writer)
             .thenAccept(result ->
                 heldUntil.compute(

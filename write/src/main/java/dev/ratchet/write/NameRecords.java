@@ -4,7 +4,6 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.UpperRdns;
 import dev.ratchet.directory.tree.FormerNames;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.change.Name;
@@ -99,8 +98,7 @@ final class NameRecords {
 
   /** The same for a rename and format 5, from which on the names in plain URLs follow renames. */
   static boolean isFirstRename(Reads reads) {
-    return reads.stamping().format() >= Format.FIFTH
-        && new FormerNames(reads.directory().published().store()).firstRename() == Long.MAX_VALUE;
+    return new FormerNames(reads.directory().published().store()).firstRename() == Long.MAX_VALUE;
   }
 
   List<Op> ops() {

@@ -4,7 +4,6 @@ import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.UrlRemovals;
-import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.AttributeState;
@@ -112,9 +111,7 @@ final class OldValues {
   }
 
   KeptValues keptBy(Entry before, List<Edit> edits) {
-    if (reads.stamping().format() < Format.FIFTH) {
-      return KeptValues.NONE;
-    }
+
     PasswordLineage passwords = null;
     for (Edit edit : edits) {
       if (edit instanceof Edit.Replace replace

@@ -9,9 +9,7 @@ import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.tree.FormerNames;
-import dev.ratchet.directory.tree.NameClaims;
 import dev.ratchet.directory.tree.Tree;
-import dev.ratchet.model.Format;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.state.Row;
@@ -178,8 +176,6 @@ final class Reads {
       Entry holder = directory.get(dn.parent().child(spelling));
       if (holder != null && holder.id() != self) {
         throw taken(holder.id(), "");
-      } else if (stamping.format() < Format.FOURTH) {
-        requireOwnKey(name.parent(), spelling, self);
       }
     }
     if (name.parent() == EntryId.BASE && name.normalizedRdn().equals("cn=lostandfound")) {
@@ -199,7 +195,7 @@ final class Reads {
       return false;
     }
     refuseLookAlikes(parent, rdn, self, _ -> true);
-    return stamping.format() >= Format.FOURTH && !rdn.visible().equals(rdn);
+    return !rdn.visible().equals(rdn);
   }
 
   /** An entry may come back beside a look-alike only if the two would be no conflict. */
@@ -221,17 +217,6 @@ final class Reads {
     for (Row other : alike) {
       if (other.id() != self && !other.name().normalizedRdn().equals(rdn.normalized())) {
         throw taken(other.id(), "another entry's name differs only by invisible characters");
-      }
-    }
-  }
-
-  /** A server that knows only format 3 takes two names with one key for a conflict. */
-  private void requireOwnKey(long parent, Rdn rdn, long self) throws Refusal {
-    NameClaims names = directory.published().tree().names();
-    for (Row other :
-        names.sharesKey(rdn) ? names.withKey(parent, rdn.normalized()) : List.<Row>of()) {
-      if (other.id() != self && !other.marked()) {
-        throw taken(other.id(), "names cannot differ only in case until all servers are upgraded");
       }
     }
   }

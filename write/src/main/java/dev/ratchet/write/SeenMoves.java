@@ -43,16 +43,12 @@ final class SeenMoves {
 
   /** Spares a second read of an entry that a value may name. */
   void note(Entry entry) {
-    if (stamping.recordsMeanings()) {
-      ways.computeIfAbsent(entry.id(), _ -> way(entry));
-    }
+    ways.computeIfAbsent(entry.id(), _ -> way(entry));
   }
 
   /** Adds the edit that says so, if one is needed. */
   void addTo(List<Edit> edits) {
-    if (!stamping.recordsMeanings()) {
-      return;
-    }
+
     IdSet passed = new IdSet();
     SortedSet<Long> versions = new TreeSet<>();
     for (Edit edit : edits) {

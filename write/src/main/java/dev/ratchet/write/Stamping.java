@@ -1,6 +1,5 @@
 package dev.ratchet.write;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
@@ -16,10 +15,6 @@ import java.util.function.Supplier;
  */
 record Stamping(
     int format, Predicate<AttributeType> secret, Forgetting forgetting, Supplier<RunId> run) {
-  /** Whether every server reads the edits that say what a write meant. */
-  boolean recordsMeanings() {
-    return format >= Format.FOURTH;
-  }
 
   /**
    * Whether its adds and deletes merge. The account's state is operational, and so does not, but

@@ -14,7 +14,6 @@ import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.published.MemberList;
-import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.state.EntryState;
@@ -146,8 +145,7 @@ final class StoredMembers {
   }
 
   private byte[] bound(byte[] value, @Nullable Entry target) {
-    if (reads.stamping().recordsMeanings()
-        && UidValue.of(kind, value) instanceof UidValue withUid) {
+    if (UidValue.of(kind, value) instanceof UidValue withUid) {
       return withUid.bind(new EntryFinder(directory.published()));
     }
     return target == null ? resolver().bind(value) : BoundName.of(target.id()).bytes();
@@ -261,10 +259,6 @@ final class StoredMembers {
     return kind.namesEntries()
         ? Math.max(own, MemberTexts.vacated(directory.published(), name.key()))
         : own;
-  }
-
-  boolean marksRepeats() {
-    return reads.stamping().format() >= Format.FIFTH;
   }
 
   /** {@link MemberLink#began} of a present reference, whose {@link #version} has been read. */

@@ -7,7 +7,6 @@ import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.Tombstone;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
 import dev.ratchet.schema.Attr;
@@ -80,7 +79,7 @@ final class UndeleteOperation implements WriteOperation {
     }
     unrecordedLoser = entry.marked() && !NameRecords.hasDelete(entry.id(), directory);
     lastLeft = NameRecords.lastLeft(entry.id(), false, directory);
-    carried = reads.stamping().format() >= Format.FOURTH ? kept.carried() : List.of();
+    carried = kept.carried();
     // The other half is for the change to reach every server before that purges the tombstone.
     window = directory.tombstoneLifetime().dividedBy(2);
     guard.allow(entry);
@@ -142,7 +141,7 @@ final class UndeleteOperation implements WriteOperation {
     if (ageMillis > window.toMillis()) {
       throw Refusal.of(ResultCode.UNWILLING_TO_PERFORM, RecycleBin.OUT_OF_REACH);
     }
-    List<Op> ops = new ArrayList<>(tombstone.undeletion(name, draft.format()));
+    List<Op> ops = new ArrayList<>(tombstone.undeletion(name));
     ops.addAll(carried);
     if (!edits.isEmpty()) {
       ops.add(new Op.Modify(entry.id(), edits));

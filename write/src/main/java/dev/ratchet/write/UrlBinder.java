@@ -7,7 +7,6 @@ import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NamedValues;
 import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.entry.UrlRemovals;
-import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
@@ -30,7 +29,7 @@ final class UrlBinder extends ValueBinder {
   private static final Attr ATTR = BoundUrls.ATTR;
 
   private final BoundUrls urls;
-  private final boolean binds;
+
   private final Rdn rdn;
   private final Schema schema;
   private final Map<ByteBuffer, List<Referent>> held;
@@ -40,7 +39,7 @@ final class UrlBinder extends ValueBinder {
     this.rdn = rdn;
     schema = reads.directory().schema();
     urls = new BoundUrls(new EntryFinder(reads.directory().published()));
-    binds = reads.stamping().format() >= Format.FIFTH;
+
     held =
         entry != null && entry.state().attribute(ATTR.name()) instanceof AttributeState stored
             ? urls.of(entry, stored.values()).stream()
@@ -51,9 +50,7 @@ final class UrlBinder extends ValueBinder {
   @Override
   List<Edit> bind(List<Edit> edits) throws Refusal {
     List<Edit> bound = super.bind(edits);
-    if (binds) {
-      bound.addAll(keyRemovals(edits));
-    }
+    bound.addAll(keyRemovals(edits));
     return bound;
   }
 
@@ -117,6 +114,6 @@ final class UrlBinder extends ValueBinder {
       throw Refusal.of(
           ResultCode.INVALID_ATTRIBUTE_SYNTAX, ATTR + ": the server keeps this ending for itself");
     }
-    return binds && !NamedValues.isPartOf(rdn, ATTR.type(), url) ? urls.bind(url) : url;
+    return NamedValues.isPartOf(rdn, ATTR.type(), url) ? url : urls.bind(url);
   }
 }

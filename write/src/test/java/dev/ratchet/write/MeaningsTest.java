@@ -99,11 +99,9 @@ class MeaningsTest extends TwoStores {
   }
 
   @Test
-  void aRunSaysOnceWhatItHasSeenAndOnlyToServersThatReadIt() throws Exception {
+  void aRunSaysOnceWhatItHasSeen() throws Exception {
     renameOnAThirdServer(rename(BOB, "uid=dan", null));
-    east.core.format = Format.THIRD;
     save(east, edit(NURSES, "add", "member", DAN));
-    east.core.format = Format.FOURTH;
     save(east, edit(NURSES, "delete", "member", DAN), edit(NURSES, "add", "member", DAN));
     assertThat(east.core.journal())
         .flatMap(change -> Payload.decode(change.payload()))
@@ -135,7 +133,7 @@ class MeaningsTest extends TwoStores {
     save(east, person(DAN), delete(DAN));
     List<String> steps = List.of(person(DAN), edit(NURSES, "add", "uniqueMember", DAN + UID));
     save(east, (beforeItsEntry ? steps.reversed() : steps).toArray(String[]::new));
-    east.core.format = Format.FOURTH;
+    east.core.format = Format.NEWEST;
     assertThat(healed(DAN, "memberOf")).containsExactly(NURSES);
 
     long polled = east.entry(NURSES).usnChanged();

@@ -11,7 +11,6 @@ import static dev.ratchet.write.fixture.WritableStore.waited;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.model.Format;
 import dev.ratchet.write.request.WriteOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -150,18 +149,6 @@ class OvertakenWritesTest extends StallingServer {
         .isEqualTo(ResultCode.UNAVAILABLE);
     assertThat(here.start(increment, late).join().saved()).isTrue();
     assertThat(here.values(ANN, "shadowMax")).containsExactly("8");
-  }
-
-  @Test
-  void beforeTheFifthFormatThoseAheadInTheOwnersQueueAreNotNewer() {
-    here.core.format = Format.FOURTH;
-    here.core.pass(1000);
-    WriteOptions queued = WriteOptions.NONE.forRequester(waited(1000)).needingOwner();
-
-    for (String title : List.of("first", "second")) {
-      assertThat(here.start(modify(ANN, "replace: title|title: " + title), queued).join().code())
-          .isEqualTo(ResultCode.SUCCESS);
-    }
   }
 
   @Test

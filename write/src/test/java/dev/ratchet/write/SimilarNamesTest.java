@@ -141,14 +141,6 @@ class SimilarNamesTest extends TwoStores {
   }
 
   @Test
-  void theSecondNameWaitsForAllServersToBeUpgraded() {
-    east.core.format = Format.THIRD;
-    save(east, badge(UPPER));
-    assertThat(east.code(badge(LOWER))).isEqualTo(68);
-    save(east, rename(UPPER, "badge=ab", null));
-  }
-
-  @Test
   void anInvisibleCharacterMakesNoSecondNameInEitherOrder() throws Exception {
     assertThat(east.code(person("uid=ann\u200b,ou=icu,o=h"))).isEqualTo(68);
     save(east, person(PASTED));

@@ -52,35 +52,6 @@ class TreeDeleteTest {
   private static final String DEEP_PERSON = "uid=deep,ou=f," + TOP;
   private static final WriteOptions TREE = new WriteOptions(null, false, false, false, true);
 
-  @Test
-  void duringAnUpgradeAnInterruptedOneLeavesASoundTreeThatTheSameRequestFinishes(
-      @TempDir Path folder) throws Exception {
-    try (WritableStore server = new WritableStore(folder)) {
-      server.core.format = Format.THIRD;
-      List<Dn> names = grow(server);
-
-      for (int left = names.size(); left > 4097; ) {
-        long checks = server.core.checks();
-        server.core.hold();
-        var result = server.start(delete(TOP), TREE);
-        server.core.awaitCheck(checks + 1);
-        server.core.witnessed = false;
-        server.core.release();
-
-        assertThat(result.join().code()).isEqualTo(ResultCode.ADMIN_LIMIT_EXCEEDED);
-        List<Dn> kept = names.stream().filter(dn -> server.directory.get(dn) != null).toList();
-        assertThat(kept).hasSize(left - 4096);
-        assertThat(server.directory.get(EntryId.LOST_AND_FOUND)).as("orphans").isNull();
-        left = kept.size();
-        server.core.witnessed = true;
-      }
-
-      assertThat(server.start(delete(TOP), TREE).join().saved()).isTrue();
-      assertThat(names).allMatch(dn -> server.directory.get(dn) == null);
-      assertThat(server.directory.get(EntryId.LOST_AND_FOUND)).as("orphans").isNull();
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void everyStepShowsAllOfItDone(boolean inBulk, @TempDir Path folder) throws Exception {
@@ -148,29 +119,6 @@ class TreeDeleteTest {
         assertThat(restarted.directory.children(top, 10)).hasSize(1);
         assertThat(restarted.entry("ou=new," + TOP)).isNotNull();
       }
-    }
-  }
-
-  @Test
-  void duringAnUpgradeWritesBelowTheTopDoNotHoldUpTheHiding(@TempDir Path folder) throws Exception {
-    try (WritableStore server = new WritableStore(folder)) {
-      server.core.format = Format.FOURTH;
-      List<Dn> names = grow(server);
-      server.core.hold();
-      for (char unit = 'a'; unit <= 'f'; unit++) {
-        var _ = server.start(person("uid=new,ou=a,ou=" + unit + "," + TOP));
-      }
-      int changes = server.core.journal().size();
-      long checks = server.core.checks();
-
-      var result = server.start(delete(TOP), TREE);
-      server.core.awaitCheck(checks + 1);
-
-      assertThat(server.core.journal()).hasSize(changes + 1);
-      server.core.release();
-      assertThat(result.join().saved()).isTrue();
-      assertThat(names).allMatch(dn -> server.directory.get(dn) == null);
-      assertThat(server.directory.get(EntryId.LOST_AND_FOUND)).as("orphans").isNull();
     }
   }
 

@@ -7,7 +7,6 @@ import dev.ratchet.directory.entry.ShownValues;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.directory.tree.Tree;
-import dev.ratchet.model.Format;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.state.AttributeState;
@@ -99,15 +98,17 @@ public final class Tombstone {
    * What cancels the deletes that this server has seen, and claims a name. A conflict's loser that
    * keeps its name claims nothing.
    */
-  public List<Op> undeletion(Name name, int format) {
+  public List<Op> undeletion(Name name) {
     if (state.marked() && name.equals(name())) {
       return List.of(cancellation(), mark());
-    } else if (format >= Format.FIFTH && name.equals(name())) {
+    } else if (name.equals(name())) {
       return List.of(cancellation(), new Op.Rename(id, name, List.of(), state.givenStamp()));
     }
-    return List.of(
-        cancellation(),
-        new Op.Rename(id, name, Rdn.of(name.rdn()).avas().stream().map(this::restamp).toList()));
+    return List.of(cancellation(), renaming(name));
+  }
+
+  Op renaming(Name name) {
+    return new Op.Rename(id, name, Rdn.of(name.rdn()).avas().stream().map(this::restamp).toList());
   }
 
   /**

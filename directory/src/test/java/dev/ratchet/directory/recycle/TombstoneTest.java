@@ -145,6 +145,6 @@ class TombstoneTest {
   }
 
   private void undelete(long id) {
-    store.write(tombstone(id).undeletion(tombstone(id).name(), format).toArray(Op[]::new));
+    store.write(OldUndeletes.of(tombstone(id), format).toArray(Op[]::new));
   }
 }

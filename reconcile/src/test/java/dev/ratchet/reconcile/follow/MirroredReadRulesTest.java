@@ -7,9 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.Entry;
-import dev.ratchet.interop.foreign.CarriedReadRule;
 import dev.ratchet.interop.importing.LiveImport;
-import dev.ratchet.model.Format;
 import dev.ratchet.reconcile.api.Following.Result;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
@@ -40,20 +38,6 @@ class MirroredReadRulesTest extends MirroredStore {
     assertThat(Stream.of(ANN, BOB).filter(dn -> access(dn).entry(store.entry("ou=new,o=h"))))
         .containsExactly(ANN);
     assertThat(follow("ou=new,o=h", "*", "ldap:///" + ANN)).isEmpty();
-  }
-
-  @Test
-  void aDenialWaitsUntilEveryServerUnderstandsIt() {
-    store.core.format = Format.FOURTH;
-    var rule =
-        new CarriedReadRule("a", "a", List.of("sn"), List.of(), List.of(), List.of("nobody-else"));
-    assertThat(
-            new MirroredReadRules(store.directory, writes)
-                .apply(List.of(rule))
-                .getFirst()
-                .outcome()
-                .problem())
-        .contains("format 5");
   }
 
   private ReadAccess access(String dn) {

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -80,18 +79,6 @@ public final class ConfigurationCheck {
         }
       }
     }
-  }
-
-  /** A server of an earlier release would take such a rule for an ordinary one. */
-  public static void checkFormat(ParsedWrite update, int format) throws Refusal {
-    require(
-        format >= Format.FIFTH
-            || update.mods().stream()
-                .filter(mod -> mod.attr().key().equals("ratchetaudience"))
-                .flatMap(mod -> mod.values().stream())
-                .noneMatch(
-                    value -> ReadRule.Audience.named(value) == ReadRule.Audience.NOBODY_ELSE),
-        "the audience nobody-else needs format 5, so finish the upgrade first");
   }
 
   /** Attributes narrow only an editor, and members narrow every role but that of the owners. */

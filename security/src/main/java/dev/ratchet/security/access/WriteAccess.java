@@ -432,12 +432,12 @@ public final class WriteAccess implements WriteGuard {
   }
 
   @Override
-  public Edit versioned(Edit edit, Entry current, long timeMillis, int format) {
+  public Edit versioned(Edit edit, Entry current, long timeMillis) {
     return lockVersion.versioned(edit, current, timeMillis);
   }
 
   @Override
-  public List<Edit> ownEdits(Entry current, long timeMillis, int format) {
+  public List<Edit> ownEdits(Entry current, long timeMillis) {
     return BarMark.kinds(current, amended, configuration, timeMillis).stream()
         .map(bar -> bar.edit(current, timeMillis))
         .toList();

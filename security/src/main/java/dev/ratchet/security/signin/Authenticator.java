@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.Sha256;
 import dev.ratchet.security.hashing.HashTurn;
@@ -286,7 +285,7 @@ public final class Authenticator {
 
   /** A wrong code costs a hash and a guess as a wrong password does, so neither is found alone. */
   private CompletableFuture<Verdict> checkWithCode(HashTurn turn, Entry entry, byte[] typed) {
-    Token token = replica.format() >= Format.FOURTH ? Token.of(entry, directory) : null;
+    Token token = Token.of(entry, directory);
     long step = token == null ? -1 : token.stepOf(typed, clock.millis());
     if (token == null
         || step < 0
@@ -295,9 +294,8 @@ public final class Authenticator {
       return check(turn, entry, Sha256.newDigest().digest(typed))
           .thenApply(verdict -> verdict.refusedFor("wrong or spent code"));
     }
-    // A server of format 4 looks for the uses in the account alone. They also outlive the token
-    // there.
-    Entry keeper = replica.format() >= Format.FIFTH ? token.entry() : entry;
+    // The use is kept in the account too, where it outlives the token.
+    Entry keeper = token.entry();
     byte[] password = Arrays.copyOf(typed, typed.length - token.digits());
     return check(turn, entry, password)
         .thenCompose(verdict ->
@@ -329,7 +327,7 @@ public final class Authenticator {
 
   /** The password alone, with lockout. A barred account answers alike to right and wrong ones. */
   private CompletableFuture<Verdict> check(HashTurn turn, Entry entry, byte[] password) {
-    return Account.passwords(entry).isEmpty() && !firstSignIns.awaits(entry)
+    return Account.passwords(entry).isEmpty() && !FirstSignIns.isDue(entry, configuration)
         ? completedFuture(Verdict.unknownAccount())
         : guesses.paced(entry, turn.client(), password, () -> checkNow(turn, entry, password));
   }

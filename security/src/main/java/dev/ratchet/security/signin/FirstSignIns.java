@@ -10,7 +10,6 @@ import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SimpleBindRequest;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
@@ -91,10 +90,6 @@ final class FirstSignIns {
         && !configuration.values(GeneralSetting.OLD_DIRECTORY).isEmpty()
         && OldDirectory.gave(account)
         && account.has(View.CONTROL_FLAGS.attr(account.schema()));
-  }
-
-  boolean awaits(Entry account) {
-    return isDue(account, configuration) && replica.format() >= Format.FOURTH;
   }
 
   /** Fails as busy if no old server can say, or the hash cannot be saved. */
@@ -219,7 +214,7 @@ final class FirstSignIns {
     }
 
     @Override
-    public Edit versioned(Edit edit, Entry current, long timeMillis, int format) {
+    public Edit versioned(Edit edit, Entry current, long timeMillis) {
       return edit instanceof Edit.Replace replace
           ? new Edit.Restate(
               replace.attribute(), current.version(replace.attribute()), replace.values())

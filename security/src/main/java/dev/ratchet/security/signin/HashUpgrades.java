@@ -1,7 +1,6 @@
 package dev.ratchet.security.signin;
 
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.hashing.HashTurn;
@@ -53,13 +52,11 @@ public final class HashUpgrades {
     enabled = true;
   }
 
-  /** A server of an older format would take the new hash for a new password, and end sign-ins. */
   void signedIn(HashTurn turn, Entry account, byte[] stored, byte[] password) {
     if (enabled
         && !busy.get()
         && isFast(stored)
         && Account.passwords(account).size() == 1
-        && replica.format() >= Format.FOURTH
         && pool.hasIdleThread()
         && pace.allows(System.nanoTime())
         && busy.compareAndSet(false, true)) {
@@ -122,7 +119,7 @@ public final class HashUpgrades {
     }
 
     @Override
-    public Edit versioned(Edit edit, Entry current, long timeMillis, int format) {
+    public Edit versioned(Edit edit, Entry current, long timeMillis) {
       return edit instanceof Edit.Replace replace && replace.attribute().equals(PASSWORD)
           ? new Edit.Restate(PASSWORD, current.version(PASSWORD), replace.values())
           : edit;

@@ -68,7 +68,7 @@ public final class Lockouts {
     }
 
     @Override
-    public Edit versioned(Edit edit, Entry current, long timeMillis, int format) {
+    public Edit versioned(Edit edit, Entry current, long timeMillis) {
       return LockVersion.KEPT.versioned(edit, current, timeMillis);
     }
 
@@ -78,7 +78,7 @@ public final class Lockouts {
     }
 
     @Override
-    public List<Edit> ownEdits(Entry current, long timeMillis, int format) {
+    public List<Edit> ownEdits(Entry current, long timeMillis) {
       return isNew ? List.of(BarMark.Kind.LOCKOUT.edit(current, timeMillis)) : List.of();
     }
   }

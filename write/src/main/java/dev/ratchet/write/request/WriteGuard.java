@@ -77,7 +77,7 @@ public interface WriteGuard {
   }
 
   /** A checked edit as it goes into the change, which may be with a version of its own. */
-  default Edit versioned(Edit edit, Entry current, long timeMillis, int format) {
+  default Edit versioned(Edit edit, Entry current, long timeMillis) {
     return edit;
   }
 
@@ -93,7 +93,7 @@ public interface WriteGuard {
    * Edits with versions of their own, which join a modify's change. It is asked just before the
    * stamp, so it is the last that the guard hears of a write that is saved.
    */
-  default List<Edit> ownEdits(Entry current, long timeMillis, int format) {
+  default List<Edit> ownEdits(Entry current, long timeMillis) {
     return List.of();
   }
 
