@@ -197,7 +197,7 @@ class NamedValuesTest extends TwoStores {
     east.core.pass(1_000);
     Edit note = new Edit.Value("ratchetFormerReference", (cat + " manager").getBytes(UTF_8), true);
     east.core.originate(new Op.Modify(ann, List.of(note)));
-    east.core.format = Format.THIRD;
+    east.core.format = Format.NEWEST;
     east.save(person(ANN), rename(ANN, "uid=other", null));
     assertThat(east.undelete(ANN, ann).join().saved()).isTrue();
     assertThat(east.values(CAT, "manager")).containsExactly(ANN);

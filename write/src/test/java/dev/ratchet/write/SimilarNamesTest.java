@@ -266,7 +266,7 @@ class SimilarNamesTest extends TwoStores {
   private long addBeforeTheUpgrade(String dn) {
     east.core.format = Format.THIRD;
     save(east, person(dn));
-    east.core.format = Format.FOURTH;
+    east.core.format = Format.NEWEST;
     return east.entry(dn).id();
   }
 

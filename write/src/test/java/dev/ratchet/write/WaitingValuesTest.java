@@ -498,7 +498,7 @@ class WaitingValuesTest extends TwoStores {
     long old = east.entry(ward).id();
     east.core.format = format;
     save(east, edit("add", BOTH, WARD_DAN));
-    east.core.format = Format.THIRD;
+    east.core.format = Format.NEWEST;
     save(east, delete(ward), unit(ward), rename(ward, "ou=next", null));
     if (addedInTime) {
       save(east, person(moved));
