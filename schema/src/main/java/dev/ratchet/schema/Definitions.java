@@ -134,8 +134,11 @@ public final class Definitions {
             : " SUBSTR " + rule.stem + "SubstringsMatch");
     out.append(" SYNTAX ").append(type.syntax().oid());
     out.append(type.singleValued() ? " SINGLE-VALUE" : "");
-    out.append(type.userModifiable() ? "" : " NO-USER-MODIFICATION");
-    out.append(type.operational() ? " USAGE directoryOperation" : "");
+    // RFC 4512 lets only an operational type say that it is read-only.
+    if (type.operational()) {
+      out.append(type.userModifiable() ? "" : " NO-USER-MODIFICATION");
+      out.append(" USAGE directoryOperation");
+    }
     return out.append(" )").toString();
   }
 

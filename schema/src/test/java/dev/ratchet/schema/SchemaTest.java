@@ -86,6 +86,16 @@ class SchemaTest {
   }
 
   @Test
+  void onlyOperationalTypesArePublishedAsReadOnly() {
+    Schema schema =
+        Schema.of(List.of("( 1.2.3 NAME 'fixed' SUP name NO-USER-MODIFICATION )"), List.of());
+    assertThat(schema.published().get("attributeTypes"))
+        .filteredOn(type -> type.contains("NO-USER-MODIFICATION"))
+        .isNotEmpty()
+        .allMatch(type -> type.contains("USAGE directoryOperation"));
+  }
+
+  @Test
   void additionsDoNotDependOnOrderAndReplaceStandIns() {
     String rival = "( 1.2.3.4 NAME 'zone' SUP mail )";
     Schema one =
