@@ -6,6 +6,6 @@
 
 **Cause.** A batch that moves over 1,024 entries dates none of them. `EntryDates` made up for that only below an entry that was renamed or [had lost its name](poll-misses-the-people-of-a-unit-that-lost-its-name.md). An orphan is neither, and its own date is a floor that is not in its record.
 
-**Fix.** Below an orphan, the orphans' floor counts as the date of the move. Those entries may so be sent again after a later conflict. A unit of over 1,024 that leaves LostAndFound because its parent is undeleted is still missed, by our reading.
+**Fix.** Below an orphan, the orphans' floor counts as the date of the move. Those entries may so be sent again after a later conflict. A unit of over 1,024 that leaves LostAndFound because its parent is undeleted was thought to be missed, but a test has since shown that it is not.
 
 **Test.** `PolledMovesTest.andThoseBelowAUnitThatHasLostItsParent`.

@@ -6,6 +6,8 @@
 
 **Cause.** A batch that moves over 1,024 entries dates none of them. `EntryDates` made up for that only below an entry that had been renamed, and the loser of a conflict never was.
 
-**Fix.** An entry that has lost its name counts too. A unit of over 1,024 that gets its name back when the winner goes is still missed, by our reading, since nothing in its record changes.
+**Fix.** An entry that has lost its name counts too.
 
-**Test.** `PolledMovesTest.andThoseBelowAUnitThatHasLostItsName`.
+That still missed a unit that got its name back when the winner went, since its record does not show that. The batch does date such a unit. So a batch that displaces entries and cannot date all below them now raises a floor of its own, and for entries older than that floor the date of every ancestor counts. They can so be sent once too often, after an edit of an ancestor.
+
+**Tests.** `PolledMovesTest.andThoseBelowAUnitThatHasLostItsName`, `andThoseBelowAUnitThatGetsItsNameBack` and `andThoseBelowAUnitThatGetsItsParentBack`.

@@ -87,6 +87,55 @@ class PolledMovesTest {
     }
   }
 
+  @Test
+  void andThoseBelowAUnitThatGetsItsNameBack(@TempDir Path one, @TempDir Path other)
+      throws Exception {
+    try (WritableStore east = new WritableStore(one);
+        WritableStore west = new WritableStore(other, 2, east)) {
+      addLargeUnit(east, "ou=ward,o=h");
+      west.core.pass(60_000);
+      west.save(WritableStore.unit("ou=ward,o=h"));
+      east.core.pull(west.core);
+      west.save(WritableStore.delete("ou=ward,o=h"));
+      assertPollsFindTheUnitsPeople(east, west, "ou=ward,o=h");
+    }
+  }
+
+  @Test
+  void andThoseBelowAUnitThatGetsItsParentBack(@TempDir Path one, @TempDir Path other)
+      throws Exception {
+    try (WritableStore east = new WritableStore(one);
+        WritableStore west = new WritableStore(other, 2, east)) {
+      east.save(WritableStore.unit("ou=wing,o=h"));
+      west.core.pull(east.core);
+      long wing = west.entry("ou=wing,o=h").id();
+      west.save(WritableStore.delete("ou=wing,o=h"));
+      addLargeUnit(east, "ou=ward,ou=wing,o=h");
+      east.core.pull(west.core);
+      assertThat(west.undelete("ou=wing,o=h", wing).join().saved()).isTrue();
+      assertPollsFindTheUnitsPeople(east, west, "ou=ward,ou=wing,o=h");
+    }
+  }
+
+  private static void addLargeUnit(WritableStore store, String unit) {
+    store.save(WritableStore.unit(unit));
+    for (int i = 0; i < 1100; i++) {
+      store.save("dn: uid=p" + i + "," + unit + "|objectClass: account");
+    }
+  }
+
+  private static void assertPollsFindTheUnitsPeople(
+      WritableStore store, WritableStore source, String unit) throws Exception {
+    store.passInStore(Duration.ofDays(3650));
+    List<String> terms = pollsFromNowOn(store);
+    store.core.pull(source.core);
+    for (String term : terms) {
+      assertThat(found(store, store.entry(unit), term)).as(term).isEqualTo(1100);
+    }
+    String next = "uSNChanged>=" + (store.directory.appliedUsn() + 1);
+    assertThat(found(store, store.entry(unit), next)).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"member", "owner"})
   void aPollFindsAValueThatFollowsAnEntryWhichArrivesAsAnOrphan(

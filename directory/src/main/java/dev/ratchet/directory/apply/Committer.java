@@ -111,7 +111,7 @@ final class Committer {
   void commit(
       EncodedChanges changes, LayerHead head, long usn, Reach reach, Consumer<AppliedBatch> write) {
     KeyValueBatch batch = changes.writes;
-    SyncFloor floor = raiseFloor(changes, usn, reach.regrouped == null, reach.reshapes, batch);
+    SyncFloor floor = raiseFloor(changes, usn, reach, batch);
     Ids dated =
         new Ids()
             .addAll(reach.displaced)
@@ -205,16 +205,17 @@ final class Committer {
     return new Ids().addAll(changes.ids).addAll(entries).sorted();
   }
 
-  private SyncFloor raiseFloor(
-      EncodedChanges changes, long usn, boolean allGroups, boolean reshapes, KeyValueBatch batch) {
+  private SyncFloor raiseFloor(EncodedChanges changes, long usn, Reach reach, KeyValueBatch batch) {
     SyncFloor floor = published.syncFloor();
-    boolean orphans = reshapes && published.anomalies().anySuspect();
+    boolean allGroups = reach.regrouped == null;
+    boolean orphans = reach.reshapes && published.anomalies().anySuspect();
     if (!allGroups && !orphans) {
       return floor;
     }
     long seconds = Math.min(changes.nowSeconds, published.nowSeconds());
-    floor = allGroups ? floor.max(new SyncFloor(0, 0, usn, seconds)) : floor;
-    floor = orphans ? floor.max(new SyncFloor(0, 0, 0, 0, usn, seconds)) : floor;
+    long displacedUsn = reach.displaced.length > 0 ? usn : 0;
+    floor = allGroups ? floor.max(new SyncFloor(0, 0, usn, seconds, 0, 0, displacedUsn)) : floor;
+    floor = orphans ? floor.max(new SyncFloor(0, 0, 0, 0, usn, seconds, 0)) : floor;
     floor.save(batch);
     return floor;
   }

@@ -22,6 +22,8 @@ import java.util.function.LongSupplier;
  * @param groupsSeconds when that batch arrived
  * @param orphansUsn the last batch that may have changed what is shown in LostAndFound
  * @param orphansSeconds when that batch arrived
+ * @param displacedUsn the last batch that showed an entry under another name without renaming it,
+ *     and did not date those below it
  */
 public record SyncFloor(
     long usnOffset,
@@ -29,9 +31,10 @@ public record SyncFloor(
     long groupsUsn,
     long groupsSeconds,
     long orphansUsn,
-    long orphansSeconds) {
+    long orphansSeconds,
+    long displacedUsn) {
   public SyncFloor(long usnOffset, long seededSeconds, long groupsUsn, long groupsSeconds) {
-    this(usnOffset, seededSeconds, groupsUsn, groupsSeconds, 0, 0);
+    this(usnOffset, seededSeconds, groupsUsn, groupsSeconds, 0, 0, 0);
   }
 
   public static SyncFloor read(Database database) {
@@ -47,13 +50,14 @@ public record SyncFloor(
         next.getAsLong(),
         next.getAsLong(),
         next.getAsLong(),
+        next.getAsLong(),
         next.getAsLong());
   }
 
   public byte[] encode() {
     ByteWriter out = new ByteWriter().varLong(usnOffset).varLong(seededSeconds);
     out.varLong(groupsUsn).varLong(groupsSeconds);
-    return out.varLong(orphansUsn).varLong(orphansSeconds).toArray();
+    return out.varLong(orphansUsn).varLong(orphansSeconds).varLong(displacedUsn).toArray();
   }
 
   public void save(KeyValueBatch batch) {
@@ -67,7 +71,8 @@ public record SyncFloor(
         Math.max(groupsUsn, other.groupsUsn),
         Math.max(groupsSeconds, other.groupsSeconds),
         Math.max(orphansUsn, other.orphansUsn),
-        Math.max(orphansSeconds, other.orphansSeconds));
+        Math.max(orphansSeconds, other.orphansSeconds),
+        Math.max(displacedUsn, other.displacedUsn));
   }
 
   /** The USN that clients see for a position in the journal. */
