@@ -6,6 +6,7 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.signin.GraceSignIns;
+import dev.ratchet.write.PosixNumber;
 import dev.ratchet.write.SignInNames;
 import dev.ratchet.write.Writer;
 import dev.ratchet.write.request.Mod;
@@ -76,6 +77,7 @@ public final class WriteRouting {
           update.mods().stream()
               .anyMatch(mod ->
                   names.test(mod.attr().type())
+                      || PosixNumber.mayBeAssigned(mod, unique, directory.schema())
                       || (mod.kind() != Mod.Kind.DELETE && unique.contains(mod.attr().type()))
                       || (mod.kind() == Mod.Kind.ADD
                           && update instanceof ParsedWrite.Modify

@@ -246,7 +246,9 @@ final class Attempt implements Write {
     List<Edit> edits = checked.edits();
     long number = Draft.NO_ID;
     if (before == null || !checked.numbers().isEmpty()) {
-      switch (writer.numbers().offer(draft, checked.numbers(), writer.tail())) {
+      switch (writer
+          .numbers()
+          .offer(draft, checked.numbers(), unshown, Objects.requireNonNull(unique))) {
         case Numbers.Offer.Free free -> number = free.number();
         case Numbers.Offer.Later later -> {
           return later.verdict();

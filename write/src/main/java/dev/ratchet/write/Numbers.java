@@ -63,7 +63,7 @@ final class Numbers {
    *
    * @throws StaleException if a change that is not applied yet may have given it to an entry
    */
-  Offer offer(Write.Draft draft, List<PosixNumber> uses, Tail tail) {
+  Offer offer(Write.Draft draft, List<PosixNumber> uses, Unshown unshown, UniqueValues unique) {
     for (int passed = 0; passed < MOST_PASSED_AT_ONCE; passed++) {
       if (offered == Write.Draft.NO_ID) {
         offered = draft.takeId();
@@ -76,7 +76,7 @@ final class Numbers {
         lastProbeMillis = draft.timeMillis();
       }
       long notedUsn = held.notedUsn();
-      if (!isHeld(offered, uses, tail)) {
+      if (!isHeld(offered, uses, unshown, unique)) {
         // The chore that reads them too reports a failure.
         return uses.isEmpty() || held.isComplete(notedUsn)
             ? new Offer.Free(offered)
@@ -93,10 +93,14 @@ final class Numbers {
   }
 
   /** Only an entry that has a number proves it taken. Any doubt makes the write wait. */
-  private boolean isHeld(long number, List<PosixNumber> uses, Tail tail) {
+  private boolean isHeld(
+      long number, List<PosixNumber> uses, Unshown unshown, UniqueValues unique) {
     for (PosixNumber use : uses) {
       byte[] value = text(number);
-      long touched = tail.lastTouched(List.of(ReadKey.number(use.type(), value)));
+      long touched =
+          Math.max(
+              unshown.lastTouched(List.of(ReadKey.number(use.type(), value))),
+              unique.lastClaim(use.type(), value, unshown));
       if (touched > directory.appliedUsn()) {
         throw new StaleException(touched);
       }

@@ -14,9 +14,11 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.EntryId;
+import dev.ratchet.write.request.Mod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,14 @@ public enum PosixNumber {
       }
     }
     return false;
+  }
+
+  /** Whether the modification may leave one of these types for the server to fill in. */
+  public static boolean mayBeAssigned(Mod mod, Set<AttributeType> types, Schema schema) {
+    return mod.kind() != Mod.Kind.DELETE
+        && mod.attr().type().equals(Types.OBJECT_CLASS)
+        && ALL.stream()
+            .anyMatch(each -> types.contains(each.type()) && each.appliesTo(mod.values(), schema));
   }
 
   /** The refusal of a number that another entry has. */

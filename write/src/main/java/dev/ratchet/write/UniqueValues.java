@@ -133,6 +133,13 @@ final class UniqueValues {
     return claims.isEmpty() ? 0 : unshown.lastWith(this::isRival);
   }
 
+  /** The same for a value that the server is about to choose. */
+  long lastClaim(AttributeType type, byte[] value, Unshown unshown) {
+    return types.contains(type)
+        ? unshown.lastWith(op -> mayGive(ChangeSize.editsOf(op)).contains(Claim.of(type, value)))
+        : 0;
+  }
+
   private boolean isRival(Op op) {
     List<Edit> edits = ChangeSize.editsOf(op);
     return op.id() != self

@@ -8,10 +8,15 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.verify.ConflictReport;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.policy.Configuration;
+import dev.ratchet.security.signin.AccountName;
 import dev.ratchet.security.signin.CodeUses;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What partitions have left for a person to decide. */
@@ -64,7 +69,8 @@ public record ConflictList(Directory directory) {
 
   /** Lazy, because finding clashing numbers takes a pass over a whole index. */
   private Stream<Found> all() {
-    return Stream.<Supplier<Stream<Found>>>of(this::names, this::orphans, this::numbers)
+    return Stream.<Supplier<Stream<Found>>>of(
+            this::names, this::orphans, this::numbers, this::values)
         .flatMap(Supplier::get);
   }
 
@@ -87,17 +93,26 @@ public record ConflictList(Directory directory) {
 
   private Stream<Found> numbers() {
     return Stream.concat(
-        Stream.concat(
-            clashes("number", ConflictReport.numberClashes(directory)),
-            CodeUses.replays(directory)
-                .map(account ->
-                    found(
-                        "replay",
-                        "One of its codes was used twice. Reset its password, and delete its ratchetCodeUse.",
-                        account))),
+        clashes("number", ConflictReport.numberClashes(directory)),
+        CodeUses.replays(directory)
+            .map(account ->
+                found(
+                    "replay",
+                    "One of its codes was used twice. Reset its password, and delete its ratchetCodeUse.",
+                    account)));
+  }
+
+  /** One uid gives two sign-in names, and may break a rule too. Its holders are listed once. */
+  private Stream<Found> values() {
+    Set<Set<Long>> listed = new HashSet<>();
+    Predicate<Found> isNews =
+        found -> listed.add(found.entries().stream().map(Entry::id).collect(Collectors.toSet()));
+    return Stream.concat(
         clashes(
-            "unique",
-            ConflictReport.uniqueClashes(directory, new Configuration(directory).uniqueTypes())));
+                "unique",
+                ConflictReport.uniqueClashes(directory, new Configuration(directory).uniqueTypes()))
+            .peek(isNews::test),
+        clashes("sign-in", AccountName.shared(directory)).filter(isNews));
   }
 
   private static Stream<Found> clashes(String kind, Stream<ConflictReport.Clash> clashes) {

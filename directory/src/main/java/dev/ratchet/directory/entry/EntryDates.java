@@ -29,8 +29,8 @@ record EntryDates(Entry entry, PublishedState published, SyncFloor floor) {
 
   /**
    * A batch that moves too many entries to date each raises the groups' floor. So such a move is no
-   * later than that floor, or than the last change of the renamed or displaced entry above this one, or than the
-   * orphans' floor if an orphan is above it. 0 for none.
+   * later than that floor, or than the last change of the renamed or displaced entry above this
+   * one, or than the orphans' floor if an orphan is above it. 0 for none.
    */
   private long movedWithUnit(ToLongFunction<Row> date, long ofGroups, long ofOrphans) {
     long own = entry.row().usn();
@@ -40,7 +40,9 @@ record EntryDates(Entry entry, PublishedState published, SyncFloor floor) {
         at = at.parent()) {
       if (published.store().row(at.id()) instanceof Row above
           && above.usn() > own
-          && (floor.displacedUsn() > own || at.conflicted() || FormerNames.wasEverRenamed(above.state()))) {
+          && (floor.displacedUsn() > own
+              || at.conflicted()
+              || FormerNames.wasEverRenamed(above.state()))) {
         latest = Math.max(latest, date.applyAsLong(above));
       }
       if (at.parent().id() == EntryId.LOST_AND_FOUND && floor.orphansUsn() > own) {

@@ -4,14 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Domain;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
+import dev.ratchet.schema.View;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.Removals;
 import dev.ratchet.store.Family;
@@ -26,8 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,11 @@ public final class ConflictReport {
 
   /** Entries that share a value which should be unique. */
   public record Clash(String attribute, String value, List<Entry> entries) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+  private record Term(byte[] key, Ids holders) {}
+
+  private static final long[] NO_IDS = {};
 
   private ConflictReport() {}
 
@@ -79,8 +87,54 @@ public final class ConflictReport {
   private static Stream<Clash> clashes(
       Directory directory, AttributeType type, long @Nullable [] among) {
     int index = Objects.requireNonNull(directory.published().catalog().ready(type, false)).number();
-    List<byte[]> terms = new ArrayList<>();
-    List<Ids> holders = new ArrayList<>();
+    return shared(directory, index, among, _ -> NO_IDS).stream()
+        .flatMap(term ->
+            among(
+                directory,
+                term.holders.toArray(),
+                type,
+                value -> Arrays.equals(Keys.term(index, value), term.key)));
+  }
+
+  /**
+   * The entries that share a sAMAccountName or a userPrincipalName, be it stored or taken from a
+   * uid. Reads the whole index of all three.
+   */
+  public static Stream<Clash> signInClashes(Directory directory) {
+    Catalog catalog = directory.published().catalog();
+    int uids = Objects.requireNonNull(catalog.ready(Types.UID, false)).number();
+    List<Term> ofUids = shared(directory, uids, null, _ -> NO_IDS);
+    return Stream.of(View.ACCOUNT_NAME, View.PRINCIPAL_NAME)
+        .flatMap(view -> {
+          AttributeType type = view.attr(directory.schema()).type();
+          Function<String, long[]> byUid =
+              name ->
+                  (view == View.ACCOUNT_NAME ? name : Domain.localPart(name, directory.base()))
+                          instanceof String uid
+                      ? directory
+                          .published()
+                          .store()
+                          .term(Keys.term(uids, Types.UID.prepare(uid.getBytes(UTF_8))))
+                      : NO_IDS;
+          List<Term> stored =
+              catalog.ready(type, false) instanceof Index index
+                  ? shared(directory, index.number(), null, byUid)
+                  : List.of();
+          return Stream.concat(ofUids.stream(), stored.stream())
+              .flatMap(term -> among(directory, term.holders.sorted(), type, _ -> true));
+        });
+  }
+
+  /** The terms of an index that have several holders, counting the {@code others} of each value. */
+  private static List<Term> shared(
+      Directory directory, int index, long @Nullable [] among, Function<String, long[]> others) {
+    List<Term> terms = new ArrayList<>();
+    Runnable dropLastUnlessShared =
+        () -> {
+          if (!terms.isEmpty() && terms.getLast().holders.sorted().length < 2) {
+            terms.removeLast();
+          }
+        };
     directory
         .published()
         .store()
@@ -92,26 +146,19 @@ public final class ConflictReport {
             at -> {
               byte[] key = at.key();
               if (among == null || Ids.contains(among, Keys.lastNumber(key))) {
-                if (terms.isEmpty() || !Arrays.equals(terms.getLast(), Keys.termOf(key))) {
-                  if (!terms.isEmpty() && holders.getLast().size() < 2) {
-                    terms.removeLast();
-                    holders.removeLast();
-                  }
-                  terms.add(Keys.termOf(key));
-                  holders.add(new Ids());
+                byte[] term = Keys.termOf(key);
+                if (terms.isEmpty() || !Arrays.equals(terms.getLast().key, term)) {
+                  dropLastUnlessShared.run();
+                  int start = Keys.INDEX_NUMBER_BYTES;
+                  String value = new String(term, start, term.length - start - 1, UTF_8);
+                  terms.add(new Term(term, new Ids().addAll(others.apply(value))));
                 }
-                holders.getLast().add(Keys.lastNumber(key));
+                terms.getLast().holders.add(Keys.lastNumber(key));
               }
               return true;
             });
-    return IntStream.range(0, terms.size())
-        .boxed()
-        .flatMap(i ->
-            among(
-                directory,
-                holders.get(i).toArray(),
-                type,
-                value -> Arrays.equals(Keys.term(index, value), terms.get(i))));
+    dropLastUnlessShared.run();
+    return terms;
   }
 
   /** Reads the whole index of each type, or every entry if it has none. */

@@ -5,6 +5,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.verify.ConflictReport;
 import dev.ratchet.schema.Category;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Domain;
@@ -16,6 +17,7 @@ import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,6 +184,20 @@ public record AccountName(String attribute, String value) {
       }
     }
     return holders;
+  }
+
+  /** The accounts that cannot sign in by a name, since they share it. */
+  public static Stream<ConflictReport.Clash> shared(Directory directory) {
+    return ConflictReport.signInClashes(directory)
+        .map(clash ->
+            new ConflictReport.Clash(
+                clash.attribute(),
+                clash.value(),
+                clash.entries().stream()
+                    .filter(Account::isOne)
+                    .filter(AccountName::hasNames)
+                    .toList()))
+        .filter(clash -> clash.entries().size() > 1);
   }
 
   /**
