@@ -22,11 +22,11 @@ public final class Format {
 
   public static final int SIXTH = 6;
 
-  /** Older data is still read, but nothing older is written. */
-  public static final int OLDEST_WRITTEN = THIRD;
-
-  /** A peer that cannot read this format is refused. */
-  public static final int OLDEST_SPOKEN = FOURTH;
+  /**
+   * Older data is still read, but nothing older is written, and a peer that cannot read this format
+   * is refused. An older disk rises to it at its gate.
+   */
+  public static final int OLDEST_SPOKEN = FIFTH;
 
   public static final int NEWEST = SIXTH;
 

@@ -90,19 +90,18 @@ final class GateRule {
   }
 
   /**
-   * An older server of this site would answer without what the upgraded ones save. None can link
-   * here, so its answer shows that a server is upgraded.
+   * A server older than 0.7.0 could not read the format that an old disk rises to. None can link
+   * here, so an answer shows that a server is upgraded.
    */
   void requireUpgradedSite() {
     // Safety rule: site-upgrades-whole.
     if (mayHaveOlderMates(ledger, site)) {
-      requireAll(others(this::isLocal));
+      requireAll(others(_ -> true));
     }
   }
 
-  /** Only upgraded servers write a list of members. */
   static boolean mayHaveOlderMates(Ledger ledger, String site) {
-    return ledger.format() < Format.FOURTH && ledger.siteLists().of(site).settled() == null;
+    return ledger.format() < Format.OLDEST_SPOKEN;
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.offsite;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.Peer;
@@ -255,7 +254,7 @@ final class ClusterCatchUp {
 
   /** A server that cannot answer at once sends the wave back, to say that it has come. */
   private static boolean acknowledges(Peer peer) {
-    return !peer.isLocal() && peer.format() >= Format.FIFTH;
+    return !peer.isLocal();
   }
 
   private boolean holds(Peer peer, Gathered answer, Wave wave) {
@@ -276,8 +275,8 @@ final class ClusterCatchUp {
     if (!unacknowledged.containsKey(peer) || !goesOnWithout(peer, wave)) {
       wave.asked.add(peer);
     }
-    // An older server on the way back could not pass on that a line was blocked.
-    if (acknowledges(peer) && log.ledger().format() >= Format.FIFTH) {
+
+    if (acknowledges(peer)) {
       unacknowledged.putIfAbsent(peer, self.now());
     }
     peer.send(new Gather(wave.name));

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.offsite;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.ServerLists;
@@ -52,7 +51,7 @@ final class Deputies {
       return;
     }
     nextAt = self.now() + self.timing().wan().review();
-    if (!linked || log.ledger().format() < Format.FOURTH || !peers.leadsSite()) {
+    if (!linked || !peers.leadsSite()) {
       heardAt.clear();
       change = null;
       return;

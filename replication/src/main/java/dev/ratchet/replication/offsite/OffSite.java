@@ -1,6 +1,5 @@
 package dev.ratchet.replication.offsite;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.model.Write.Outcome;
@@ -157,7 +156,7 @@ public final class OffSite {
     if (waiver.refusesWrites()) {
       applier.showPartOfBatch();
     }
-    if (listens && self.settings().refusesWhenCutOff() && log.ledger().format() >= Format.FOURTH) {
+    if (listens && self.settings().refusesWhenCutOff()) {
       lastWrites.advance(ways.flow().moves());
     }
     refresh.advance(savesInTwoSites() && !isolation.isAlone());

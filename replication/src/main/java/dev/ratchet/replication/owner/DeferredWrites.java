@@ -10,7 +10,6 @@ import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.offsite.OffSite;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -35,7 +34,7 @@ final class DeferredWrites {
 
   /** Returns the verdict for the sequencer. */
   Verdict take(Write write, Verdict verdict, Write.Draft draft, Tenure tenure) {
-    IntentQueue intents = Objects.requireNonNull(tenure.intents());
+    IntentQueue intents = tenure.intents();
     if (verdict instanceof Verdict.Accept accepted) {
       intents.add(accepted, draft.timeMillis(), change -> enact(change, write));
       return defer(write, tenure, Outcome.UNKNOWN);

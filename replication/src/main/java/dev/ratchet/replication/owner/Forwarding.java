@@ -1,9 +1,7 @@
 package dev.ratchet.replication.owner;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.OwnerRequest;
 import dev.ratchet.replication.identity.LocalRun;
-import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.wire.Message.Forward;
@@ -36,7 +34,6 @@ final class Forwarding {
   private record Finished(OwnerRequest request, Runnable answer) {}
 
   private final LocalRun self;
-  private final Ledger ledger;
   private final Peers peers;
   private final OwnerSearch search;
   private final PlainWrites plainWrites;
@@ -54,11 +51,9 @@ final class Forwarding {
   private long lastId;
   private boolean closed;
 
-  Forwarding(
-      LocalRun self, Ledger ledger, Peers peers, OwnerSearch search, PlainWrites plainWrites) {
+  Forwarding(LocalRun self, Peers peers, OwnerSearch search, PlainWrites plainWrites) {
     this.plainWrites = plainWrites;
     this.self = self;
-    this.ledger = ledger;
     this.peers = peers;
     this.search = search;
   }
@@ -66,9 +61,6 @@ final class Forwarding {
   void submit(OwnerRequest request) {
     if (!self.isServing() || closed) {
       turnAway(request);
-    } else if (ledger.format() < Format.FOURTH) {
-      // An older server may be left, which would neither ask an owner nor read its claim.
-      finished.add(new Finished(request, request::runHere));
     } else {
       waiting.add(new Waiting(request, self.now(), false));
     }
@@ -134,9 +126,8 @@ final class Forwarding {
   }
 
   private void withdrawIfGivenUp(long id, Sent each) {
-    if (each.waiting.request.isGivenUp()
-        && each.owner.format() >= Format.FIFTH
-        && withdrawn.add(id)) {
+    if (each.waiting.request.isGivenUp() && withdrawn.add(id)) {
+
       each.owner.send(new Withdraw(id));
     }
   }

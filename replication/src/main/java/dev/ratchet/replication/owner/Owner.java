@@ -90,10 +90,10 @@ public final class Owner {
     this.log = log;
     this.applier = applier;
     candidacy = new Candidacy(self, log, applier, peers);
-    writes = new OwnedWrites(self, candidacy, offSite, new DeferredWrites(self, log, offSite));
+    writes = new OwnedWrites(candidacy, new DeferredWrites(self, log, offSite));
     search = new OwnerSearch(self, log.ledger(), peers, candidacy);
     plainWrites = new PlainWrites(self, offSite);
-    forwarding = new Forwarding(self, log.ledger(), peers, search, plainWrites);
+    forwarding = new Forwarding(self, peers, search, plainWrites);
   }
 
   /** From now on this server may be the owner. */

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.owner;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
@@ -13,6 +12,7 @@ import dev.ratchet.replication.quorum.Ballot;
 import dev.ratchet.replication.quorum.Majority;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.wire.Message.Proof;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,11 +88,11 @@ final class Tenure {
       actsFrom = self.now() + (claims.hasUnresignedRival() ? self.timing().owner().hold() : 0);
       self.note(Notice.OWNER, "this server now makes the cluster's conditional writes");
     }
-    if (ballot == null && intents == null && usesIntents()) {
+    if (ballot == null && intents == null) {
       intents = new IntentQueue(log, claim);
     }
     if (intents != null) {
-      wrote(intents.lastUsn());
+      writtenUsn = intents.lastUsn();
     }
     if (ballot == null && (needed || (intents != null && !intents.isEmpty()))) {
       renewLease();
@@ -106,13 +106,9 @@ final class Tenure {
     }
   }
 
-  private boolean usesIntents() {
-    return log.ledger().format() >= Format.FIFTH;
-  }
-
-  /** Null until it may write, and while a server may be left that cannot read an intent. */
-  @Nullable IntentQueue intents() {
-    return intents;
+  /** Only once it {@linkplain #mayWrite may write}. */
+  IntentQueue intents() {
+    return Objects.requireNonNull(intents);
   }
 
   private void renewLease() {
@@ -144,7 +140,8 @@ final class Tenure {
   boolean mayWrite() {
     // Safety rule: one-owner.
     return stands()
-        && (intents == null ? !usesIntents() : applier.appliedUsn() >= intents.inheritedUsn())
+        && intents != null
+        && applier.appliedUsn() >= intents.inheritedUsn()
         && self.reached(actsFrom)
         && self.host().uptimeMillis() < leaseFrom + self.timing().owner().lease();
   }
@@ -163,15 +160,6 @@ final class Tenure {
             ? self.now() - claimedAt > 2 * self.timing().owner().poll()
             : poll != null && self.now() - polledAt > self.timing().owner().poll();
     return stuck ? Readiness.UNABLE : Readiness.PENDING;
-  }
-
-  void wrote(long usn) {
-    writtenUsn = usn;
-  }
-
-  /** Every later owner will have this run's journal up to here before it writes. */
-  long committedUsn() {
-    return committedUsn;
   }
 
   /** Spares the next owner the wait for this one's lease, if no earlier lease can be left. */

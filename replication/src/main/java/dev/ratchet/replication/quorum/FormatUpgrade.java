@@ -75,7 +75,7 @@ public final class FormatUpgrade {
    * Every peer that can link reads the result.
    */
   public static void raiseOldDisk(LocalRun self, Log log) {
-    begin(self, log, Format.OLDEST_WRITTEN);
+    begin(self, log, Format.OLDEST_SPOKEN);
   }
 
   private static void begin(LocalRun self, Log log, int format) {

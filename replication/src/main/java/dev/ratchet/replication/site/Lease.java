@@ -47,7 +47,7 @@ final class Lease {
     askedTurn = turn;
   }
 
-  /** Release 0.6.0 grants for longer than {@code mostMillis}, and holds for no longer. */
+  /** A grant counts for no longer than {@code mostMillis}. */
   void received(Grant grant, long mostMillis) {
     // Safety rule: answer-under-lease.
     if (asking) {

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.topology;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.replication.ledger.Layout;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.port.Settings;
@@ -30,9 +29,6 @@ public final class LayoutWarnings {
     Placement placement = settings.placement();
     if (placement.equals(Placement.NONE) || ledger.roster().entry(settings.address()) == null) {
       return List.of();
-    } else if (ledger.format() < Format.FOURTH) {
-      return List.of(
-          "The settings room, storage and site-links take effect once every server is upgraded.");
     }
     LayoutWarnings found = new LayoutWarnings(ledger, settings.site());
     found.checkRoom(placement.room());

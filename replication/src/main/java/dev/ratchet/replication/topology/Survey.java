@@ -1,6 +1,5 @@
 package dev.ratchet.replication.topology;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.SiteMap;
 import dev.ratchet.replication.link.Peer;
@@ -84,7 +83,7 @@ public final class Survey {
 
   public void review() {
     Set<String> sites = log.ledger().roster().layout().sites().keySet();
-    if (sites.size() < 3 || log.ledger().format() < Format.FOURTH || !peers.leadsSite()) {
+    if (sites.size() < 3 || !peers.leadsSite()) {
       visit = null;
       attachedAt = peers.clock().awake();
       return;

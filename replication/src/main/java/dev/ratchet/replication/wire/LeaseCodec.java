@@ -59,7 +59,7 @@ final class LeaseCodec {
       case 122 -> {
         Grant grant =
             new Grant(in.flag() ? Position.read(in) : null, in.list(Position::read), in.varLong());
-        // Release 0.6.0 says here whether its own leases seem valid, which proves nothing.
+        // This flag is unused.
         in.flag();
         yield grant;
       }

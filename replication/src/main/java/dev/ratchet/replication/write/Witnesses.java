@@ -1,6 +1,5 @@
 package dev.ratchet.replication.write;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.MemberLists;
@@ -12,7 +11,6 @@ import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Identity;
-import dev.ratchet.replication.record.Placement;
 import dev.ratchet.replication.record.ServerEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,7 +59,7 @@ public final class Witnesses {
 
   private @Nullable Stamp myStamp;
 
-  /** The list that this identity wrote last, from format 5 on. */
+  /** The list that this identity wrote last. */
   private List<Stamp> myLists;
 
   private boolean begun;
@@ -145,20 +143,13 @@ public final class Witnesses {
             identity.changedMillis(),
             joinedMillis(old),
             old == null ? identity.cloned() : old.cloned(),
-            placement());
-    if (log.ledger().format() >= Format.FIFTH) {
-      // First, so that whoever has the entry knows what it retires.
-      myLists =
-          List.of(
-              log.originate(
-                  0, lists.next(self.address(), entry.invocationId(), entry.witnesses())));
-    }
+            self.settings().placement());
+    // First, so that whoever has the entry knows what it retires.
+    myLists =
+        List.of(
+            log.originate(0, lists.next(self.address(), entry.invocationId(), entry.witnesses())));
     myStamp = log.originate(entry.version(), entry);
     await(entry, counted, oldConfirmUpTo);
-  }
-
-  private Placement placement() {
-    return log.ledger().format() >= Format.FOURTH ? self.settings().placement() : Placement.NONE;
   }
 
   /** A clone that had expired begins again as the youngest server, and on probation. */
@@ -324,11 +315,11 @@ public final class Witnesses {
   private boolean isEntryOutdated() {
     ServerEntry entry = roster.entry(self.address());
     return entry == null
-        || (log.ledger().format() >= Format.FIFTH
-            && (isFromAnEarlierLife(entry) || lists.stamps(self.address()).size() != 1))
+        || isFromAnEarlierLife(entry)
+        || lists.stamps(self.address()).size() != 1
         || roster.hasDeparted(self.address())
         || !entry.site().equals(self.settings().site())
-        || !entry.placement().equals(placement())
+        || !entry.placement().equals(self.settings().placement())
         || !entry.details().equals(self.settings().details());
   }
 

@@ -15,27 +15,6 @@ class BrokenOwnerRulesTest extends BrokenRules {
   private static final String FORGOTTEN =
       "OwnerHistoriesTest.anAnswerFromBeforeAnUnseenRevertCommitsNoWrite";
 
-  /** Keeps the cluster in format 4, as one server of 0.6.0 does. */
-  private static final Patch HALF_UPGRADED =
-      new Patch(
-          "FormatUpgrade",
-          "if (log.ledger().format() >= format)",
-          "format = Math.min(format, Format.FOURTH); if (log.ledger().format() >= format)");
-
-  @TestFactory
-  List<DynamicTest> withoutIntents() {
-    return List.of(
-        holds(CUT_OFF, HALF_UPGRADED),
-        holds(REVERTED, HALF_UPGRADED),
-        holds(FORGOTTEN, HALF_UPGRADED),
-        rule(
-            "a conditional write is acknowledged only when most voters show it",
-            OneOwner.NAME,
-            CUT_OFF,
-            HALF_UPGRADED,
-            new Patch("OwnedWrites", "stampedUnder.committedUsn() >= usn", "true")));
-  }
-
   @TestFactory
   List<DynamicTest> owner() {
     return List.of(

@@ -26,12 +26,6 @@ abstract class BrokenRules {
                 .startsWith(checker));
   }
 
-  /** The control for a patch that only sets the scene. */
-  DynamicTest holds(String story, Patch... patches) {
-    return DynamicTest.dynamicTest(
-        story, () -> assertThat(verdict(story, patches)).isEqualTo(Mutant.NO_VIOLATION));
-  }
-
   private String verdict(String story, Patch... patches)
       throws IOException, ReflectiveOperationException {
     Mutant mutant = new Mutant(List.of(patches), Files.createTempDirectory(scratch, "mutant"));

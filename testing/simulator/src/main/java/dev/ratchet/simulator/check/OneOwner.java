@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Two owners never act at once: no conditional write is stamped under a claim once one has been
  * stamped under a higher. And they have one order: of any two that take effect, whatever their
  * clients were told, one was checked against the other. That covers every condition and every kind
- * of write. Without intents, as under format 4, it is asked only of those that are saved.
+ * of write.
  */
 public final class OneOwner implements Observer {
   public static final String NAME = "OneOwner";
