@@ -87,7 +87,7 @@ final class ChangeEvents {
     for (Prior prior : priors) {
       switch (edits.get(prior.edit())) {
         case Edit.Replace edit -> changes.put(edit.attribute(), replaced(edit, prior));
-        case Edit.Restate(String attribute, _, List<byte[]> values) ->
+        case Edit.Restate(String attribute, _, List<byte[]> values, _) ->
             changes.put(attribute, replaced(new Edit.Replace(attribute, values), prior));
         case Edit.Value edit when edit.attribute().equals(Types.MEMBER_END.name()) -> {
           edit(changes, edit.attribute(), edit.value(), edit.present());

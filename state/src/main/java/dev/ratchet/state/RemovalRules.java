@@ -57,12 +57,12 @@ public final class RemovalRules {
 
   /** One of the value's own version does not end it: that is the change which respelt it. */
   boolean end(Element value) {
-    return anyFrom(value.stamp().version() + 1, value, _ -> true);
+    return anyFrom(value.stamp().placeVersion() + 1, value, _ -> true);
   }
 
   /** Whether the removal is recorded, and not under this rule. */
   boolean wasUnderAnother(Element removal, MatchingRule rule) {
-    long version = removal.stamp().version();
+    long version = removal.stamp().placeVersion();
     return anyFrom(version, removal, other -> other != rule)
         && !anyFrom(version, removal, rule::equals);
   }

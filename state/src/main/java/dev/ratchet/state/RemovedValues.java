@@ -64,7 +64,8 @@ public final class RemovedValues {
 
   /** Whether a later removal in another form may have been condensed before the value came. */
   public static boolean mayHaveMissed(StampedValues set, Element element) {
-    return element.present() && set.condensed().covers(UNSETTLED, element.stamp().version() + 1);
+    return element.present()
+        && set.condensed().covers(UNSETTLED, element.stamp().placeVersion() + 1);
   }
 
   /** Removed definitions tell what their names meant, and since when a rule has held. */
@@ -89,19 +90,19 @@ public final class RemovedValues {
     SortedMap<Long, Long> versions = new TreeMap<>();
     RemovalRules rules = new RemovalRules(set);
     for (Element element : set.elements()) {
-      if (Spellings.isWaitingRemoval(element) && element.stamp().version() > settled) {
+      if (Spellings.isWaitingRemoval(element) && element.stamp().placeVersion() > settled) {
         if (!full) {
           continue;
         }
-        versions.merge(UNSETTLED, element.stamp().version(), Math::max);
+        versions.merge(UNSETTLED, element.stamp().placeVersion(), Math::max);
       }
       if (!element.present()) {
-        versions.merge(set.hash(element.value()), element.stamp().version(), Math::max);
+        versions.merge(set.hash(element.value()), element.stamp().placeVersion(), Math::max);
       }
       if (Spellings.ruleOf(element, type, rules) instanceof RulePeriod period
           && !Edit.perValue(set.name())) {
         // One less, since the same change may have added the value in another spelling.
-        long earlier = element.stamp().version() - 1;
+        long earlier = element.stamp().placeVersion() - 1;
         versions.merge(Removals.hash(period.normalize(element.value())), earlier, Math::max);
       }
     }
@@ -117,7 +118,7 @@ public final class RemovedValues {
             set.name(),
             version,
             Spellings.standing(set, type).stream()
-                .filter(element -> element.stamp().version() <= version)
+                .filter(element -> element.stamp().placeVersion() <= version)
                 .map(Element::value)
                 .toList()),
         new Edit.Condense(set.name(), Removals.of(List.of(FORGOTTEN), version)));

@@ -79,7 +79,7 @@ public final class Spellings {
       byte[] normal = period.normalize(element.value());
       long removal = set.condensed().versionOf(Removals.hash(normal));
       if (!Arrays.equals(normal, element.value())
-          && removal > element.stamp().version()
+          && removal > element.stamp().placeVersion()
           && period.includes(removal + 1)) {
         return true;
       }

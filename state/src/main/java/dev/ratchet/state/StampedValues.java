@@ -77,14 +77,17 @@ public final class StampedValues implements AttributeState {
   public long version() {
     long version =
         Math.max(condensed().highestVersion(), replaced == null ? 0 : replaced.version());
-    return elements.isEmpty() ? version : Math.max(version, elements.getLast().stamp.version());
+    for (Element element : elements) {
+      version = Math.max(version, element.stamp.version());
+    }
+    return version;
   }
 
   @Override
   public boolean writtenAfter(Stamp stamp) {
     return (replaced != null && replaced.beats(stamp))
         || (!elements().isEmpty() && elements.getLast().stamp.beats(stamp))
-        || (condensed.size() > 0 && condensed.highestVersion() >= stamp.version());
+        || (condensed.size() > 0 && condensed.highestVersion() >= stamp.placeVersion());
   }
 
   /** The hash by which {@link #condensed} knows a value. */
@@ -136,11 +139,12 @@ public final class StampedValues implements AttributeState {
     }
     settled = true;
     if (replaced instanceof Stamp floor) {
-      condensed = condensed.since(floor.version());
+      condensed = condensed.since(floor.placeVersion());
       elements.removeIf(element -> floor.beats(element.stamp));
     }
     if (condensed.size() > 0) {
-      elements.removeIf(element -> condensed.covers(hash(element.value), element.stamp.version()));
+      elements.removeIf(
+          element -> condensed.covers(hash(element.value), element.stamp.placeVersion()));
     }
     elements.sort(StampedValues::order);
     if (elements.size() > FEW || anyTwice()) {

@@ -3,6 +3,7 @@ package dev.ratchet.state;
 import dev.ratchet.model.BerHeader;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.MalformedException;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.state.change.Edit;
 
 /**
@@ -29,7 +30,7 @@ public final class StateFields {
     /** One of its values, with that one's BER header. */
     VALUE,
     END_OF_ATTRIBUTES,
-    /** As {@link dev.ratchet.model.Stamp#write} writes it. */
+    /** As {@link Stamp#write} writes one that has no step. */
     STAMP
   }
 
@@ -214,7 +215,7 @@ public final class StateFields {
     for (int i = 0; i < stamps; i++) {
       if (in.varInt() == StampWriter.NEW) {
         int start = in.position();
-        shortest();
+        require(shortest() < Stamp.STEPPED);
         shortest();
         in.skip(2 * Long.BYTES);
         shortest();

@@ -161,7 +161,7 @@ final class DependentEdits {
         addedSince.stream()
             .filter(value -> !values.contains(value))
             .forEach(value -> placed.add(new Edit.Value(name, bytes(value), false)));
-      } else if (edit instanceof Edit.Value(_, byte[] bytes, boolean present, _)) {
+      } else if (edit instanceof Edit.Value(_, byte[] bytes, boolean present, _, _)) {
         ByteBuffer value = ByteBuffer.wrap(bytes);
         if (present) {
           values.add(value);

@@ -127,8 +127,8 @@ final class Forgetting {
 
   private static boolean isOfUse(Question settling, StampedValues set) {
     return set.elements().stream()
-        .anyMatch(
-            each -> Spellings.isWaitingRemoval(each) && each.stamp().version() <= settling.version);
+        .anyMatch(each ->
+            Spellings.isWaitingRemoval(each) && each.stamp().placeVersion() <= settling.version);
   }
 
   private Question ask(StampedValues set, boolean withDeparted) {

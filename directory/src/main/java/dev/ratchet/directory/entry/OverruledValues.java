@@ -61,7 +61,8 @@ public final class OverruledValues {
           overruled = of(set, resolver);
         }
         SortedMap<Long, Long> versions = new TreeMap<>();
-        overruled.forEach(each -> versions.put(set.hash(each.value()), each.stamp().version()));
+        overruled.forEach(
+            each -> versions.put(set.hash(each.value()), each.stamp().placeVersion()));
         if (!versions.isEmpty()) {
           edits.add(new Edit.Condense(set.name(), Removals.of(versions)));
         }
@@ -102,7 +103,7 @@ public final class OverruledValues {
     if (!add.moves().isEmpty()) {
       return false;
     }
-    long version = add.stamp().version();
+    long version = add.stamp().placeVersion();
     if (add.target().isEntry()
         && set.condensed().covers(set.hash(BoundName.of(add.target().id()).bytes()), version + 1)) {
       return true;

@@ -69,7 +69,7 @@ public final class UrlRemovals {
     Map<ByteBuffer, Long> removed = new HashMap<>();
     for (Element element : set.elements()) {
       if (!element.present() && isKey(element.value())) {
-        removed.put(ByteBuffer.wrap(element.value()), element.stamp().version());
+        removed.put(ByteBuffer.wrap(element.value()), element.stamp().placeVersion());
       }
     }
     long latest = removed.values().stream().reduce(set.condensed().highestVersion(), Math::max);
@@ -79,11 +79,11 @@ public final class UrlRemovals {
                 removed.getOrDefault(ByteBuffer.wrap(key), 0L),
                 set.condensed().versionOf(set.hash(key)));
     return set.elements().stream()
-        .filter(url -> url.present() && url.stamp().version() < latest)
+        .filter(url -> url.present() && url.stamp().placeVersion() < latest)
         .filter(url -> !NamedValues.isPartOf(entry.dn().rdn(), BoundUrls.ATTR.type(), url.value()))
         .filter(url ->
             keysOf(url.value(), entry.schema())
-                .anyMatch(key -> url.stamp().version() < removal.applyAsLong(key)))
+                .anyMatch(key -> url.stamp().placeVersion() < removal.applyAsLong(key)))
         .toList();
   }
 }

@@ -112,7 +112,10 @@ public final class Redaction {
       } else if (edit instanceof Edit.Restate restate) {
         kept.add(
             new Edit.Restate(
-                attribute, restate.version(), inPlaceOf(attribute, !restate.values().isEmpty())));
+                attribute,
+                restate.version(),
+                inPlaceOf(attribute, !restate.values().isEmpty()),
+                restate.step()));
       } else if (!(edit instanceof Edit.Condense || edit instanceof Edit.RemovedSpellings)) {
         boolean empties = edit instanceof Edit.Replace replace && replace.values().isEmpty();
         kept.add(new Edit.Replace(attribute, inPlaceOf(attribute, !empties)));

@@ -2,6 +2,7 @@ package dev.ratchet.state.change;
 
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.model.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,13 @@ public sealed interface Edit {
    *
    * @param version set if it is not the change's, which needs format 5
    */
-  record Value(String attribute, byte[] value, boolean present, @Nullable Long version)
+  record Value(
+      String attribute, byte[] value, boolean present, @Nullable Long version, @Nullable Step step)
       implements Edit {
+    public Value(String attribute, byte[] value, boolean present, @Nullable Long version) {
+      this(attribute, value, present, version, null);
+    }
+
     public Value(String attribute, byte[] value, boolean present) {
       this(attribute, value, present, null);
     }
@@ -48,18 +54,36 @@ public sealed interface Edit {
    * A {@link Replace} as of an earlier version, with the values that were live by then. It makes
    * the removals before that version needless.
    */
-  record Restate(String attribute, long version, List<byte[]> values) implements Edit {}
+  record Restate(String attribute, long version, List<byte[]> values, @Nullable Step step)
+      implements Edit {
+    public Restate(String attribute, long version, List<byte[]> values) {
+      this(attribute, version, values, null);
+    }
+  }
 
   /**
    * A member value that refers to an entry, and so follows its renames and its deletion.
    *
-   * @param version set where it takes over from a {@link MemberName}, whose version it keeps, and
-   *     in a conditional write
+   * @param version set where it takes over from a {@link MemberName}, whose version it keeps
    * @param began set if it only repeats an add, which needs format 5: when that one was made
    */
   record Member(
-      MemberKind kind, long target, boolean present, @Nullable Long version, @Nullable Long began)
+      MemberKind kind,
+      long target,
+      boolean present,
+      @Nullable Long version,
+      @Nullable Long began,
+      @Nullable Step step)
       implements Edit {
+    public Member(
+        MemberKind kind,
+        long target,
+        boolean present,
+        @Nullable Long version,
+        @Nullable Long began) {
+      this(kind, target, present, version, began, null);
+    }
+
     public Member(MemberKind kind, long target, boolean present, @Nullable Long version) {
       this(kind, target, present, version, null);
     }
@@ -76,8 +100,18 @@ public sealed interface Edit {
    * @param version set if it is not the change's, which needs format 5
    */
   record MemberName(
-      MemberKind kind, byte[] key, byte[] value, boolean present, @Nullable Long version)
+      MemberKind kind,
+      byte[] key,
+      byte[] value,
+      boolean present,
+      @Nullable Long version,
+      @Nullable Step step)
       implements Edit {
+    public MemberName(
+        MemberKind kind, byte[] key, byte[] value, boolean present, @Nullable Long version) {
+      this(kind, key, value, present, version, null);
+    }
+
     public MemberName(MemberKind kind, byte[] key, byte[] value, boolean present) {
       this(kind, key, value, present, null);
     }
@@ -95,8 +129,29 @@ public sealed interface Edit {
    */
   record SeenMoves(List<Long> versions) implements Edit {}
 
+  /** Set in a conditional write that could not take its date, which needs format 6. */
+  default @Nullable Step step() {
+    return null;
+  }
+
+  /** The same edit of a value or of a whole attribute, in that place. */
+  default Edit at(Step place) {
+    long version = place.after().version();
+    return switch (this) {
+      case Replace it -> new Restate(it.attribute, version, it.values, place);
+      case Restate it -> new Restate(it.attribute, version, it.values, place);
+      case Value it -> new Value(it.attribute, it.value, it.present, null, place);
+      case Member it -> new Member(it.kind, it.target, it.present, null, it.began, place);
+      case MemberName it -> new MemberName(it.kind, it.key, it.value, it.present, null, place);
+      default -> throw new MalformedException("such an edit has no place of its own");
+    };
+  }
+
   /** The stamp that this edit has in a change with the given one. */
   default Stamp stampIn(Stamp change) {
+    if (step() instanceof Step place) {
+      return change.at(place);
+    }
     Long earlier =
         switch (this) {
           case Restate restate -> Long.valueOf(restate.version());

@@ -5,6 +5,7 @@ import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.model.Step;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class Payload {
   private static final int EARLIER_VALUE = 222;
   private static final int EARLIER_MEMBER_NAME = 223;
   private static final int REPEATED_MEMBER = 224;
+  private static final int STEPPED = 240;
 
   private static final List<Op.HeldName.Event> EVENTS = List.of(Op.HeldName.Event.values());
 
@@ -86,12 +88,20 @@ public final class Payload {
   }
 
   private static int formatOf(List<Op> ops, int least) {
+    if (ops.stream().anyMatch(Payload::needsSixthFormat)) {
+      return Format.SIXTH;
+    }
     if (ops.stream().anyMatch(Payload::needsFifthFormat)) {
       return Format.FIFTH;
     }
     return least < Format.FOURTH && ops.stream().anyMatch(Payload::needsFourthFormat)
         ? Format.FOURTH
         : least;
+  }
+
+  private static boolean needsSixthFormat(Op op) {
+    return op instanceof Op.Modify modify
+        && modify.edits().stream().anyMatch(edit -> edit.step() != null);
   }
 
   private static boolean needsFifthFormat(Op op) {
@@ -273,6 +283,9 @@ public final class Payload {
   }
 
   private static void writeEdit(Edit edit, ByteWriter out) {
+    if (edit.step() instanceof Step step) {
+      step.write(out.unsignedByte(STEPPED));
+    }
     switch (edit) {
       case Edit.Replace e ->
           out.unsignedByte(REPLACE).text(e.attribute()).list(e.values(), (v, to) -> to.bytes(v));
@@ -324,6 +337,14 @@ public final class Payload {
 
   private static Edit readEdit(ByteReader in) {
     int kind = in.unsignedByte();
+    if (kind != STEPPED) {
+      return readEdit(kind, in);
+    }
+    Step step = Step.read(in);
+    return readEdit(in.unsignedByte(), in).at(step);
+  }
+
+  private static Edit readEdit(int kind, ByteReader in) {
     return switch (kind) {
       case REPLACE -> new Edit.Replace(in.text(), in.list(ByteReader::bytes));
       case VALUE, EARLIER_VALUE ->
