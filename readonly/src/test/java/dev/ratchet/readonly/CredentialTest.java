@@ -61,7 +61,7 @@ final class CredentialTest {
 
   private static ResultCode deleteNurse(Link link, byte[] ticket) throws IOException {
     byte[] request = new DeleteRequestProtocolOp(dn("nurse")).encodeProtocolOp().encode();
-    byte[] update = new Messages.Update(ticket, request, System.nanoTime()).encode();
+    byte[] update = new Messages.Update(ticket, request, System.nanoTime(), 1, 0, null).encode();
     return Messages.Updated.read(link.call(Call.UPDATE, update, PATIENCE)).reply().code;
   }
 

@@ -115,7 +115,7 @@ final class RunSecrets implements KeyringSource {
         });
   }
 
-  /** Whether that is the key of a listed server which may run 0.6.0, or hold a secret of it. */
+  /** Whether this disk may hold a secret that 0.6.0 made, and that is a listed server's key. */
   private boolean mayBeOlder(String key) {
     return ask(replica ->
         replica.format() < Format.FIFTH

@@ -1,7 +1,6 @@
 package dev.ratchet.server;
 
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.model.Format;
 import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.peer.Topic;
 import dev.ratchet.platform.Periodic;
@@ -66,11 +65,9 @@ final class TwinWatch {
   }
 
   private List<String> strangers(Replica replica) {
-    return replica.format() < Format.FIFTH
-        ? List.of()
-        : server.config().peers().stream()
-            .filter(peer -> replica.ledger().roster().entry(peer) == null)
-            .toList();
+    return server.config().peers().stream()
+        .filter(peer -> replica.ledger().roster().entry(peer) == null)
+        .toList();
   }
 
   private boolean isTwin(PeerNetwork network, String peer) {

@@ -5,7 +5,6 @@ import dev.ratchet.admin.api.RosterReport;
 import dev.ratchet.admin.api.SecretMessages.HeldSecrets;
 import dev.ratchet.admin.api.SecretMessages.Holders;
 import dev.ratchet.admin.api.ServerReport;
-import dev.ratchet.model.Format;
 import dev.ratchet.platform.Wording;
 import java.io.IOException;
 import java.util.HashMap;
@@ -52,17 +51,12 @@ record Muster(
             each ->
                 Map.entry(each.address(), client.ask(each.adminUrl(), "secret", HeldSecrets.class)))
         .forEach(answer -> held.put(answer.getKey(), answer.getValue()));
-    return new Muster(reports, held, holdersKnownTo(best, client), leftOut, forRemoval);
-  }
-
-  /** 0.6.0 cannot say which of the removed servers know the secret. */
-  private static Holders holdersKnownTo(ServerReport guide, AdminClient client) throws IOException {
-    String url = guide.server().adminUrl();
-    if (guide.formats().newest() >= Format.FIFTH) {
-      return client.ask(url, "secret/holders", Holders.class);
-    }
-    List<Member> removed = client.ask(url, "removed", RosterReport.Removed.class).members();
-    return new Holders(Map.of(), removed.stream().map(Member::address).toList(), 0);
+    return new Muster(
+        reports,
+        held,
+        client.ask(best.server().adminUrl(), "secret/holders", Holders.class),
+        leftOut,
+        forRemoval);
   }
 
   List<Member> present() {
@@ -150,10 +144,9 @@ record Muster(
    * filling a new disk from its peers, since that one is about to be listed with its new key.
    */
   private List<Member> strangers() {
-    boolean allShowKeys = reports.stream().anyMatch(each -> each.formats().inUse() >= Format.FIFTH);
     Set<String> excused = forRemoval ? linked() : Set.of();
     return present().stream()
-        .filter(member -> allShowKeys && !excused.contains(member.address()))
+        .filter(member -> !excused.contains(member.address()))
         .filter(member ->
             holders.diskKeys().get(member.address()) instanceof String key
                 && !key.equals(heldBy(member).diskKey()))

@@ -4,12 +4,10 @@ import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.Positions;
 import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.RosterReport;
-import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.admin.client.AllAtOnce;
 import dev.ratchet.admin.client.ReadOnlySurvey;
 import dev.ratchet.cli.connect.OneServer;
-import dev.ratchet.model.Format;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -31,16 +29,14 @@ final class Everywhere {
     // The full servers go first: a read-only one that gets its permit afterwards gets the change
     // too.
     Map<Member, String> doubts = await(session, saved, fullServers(session));
-    if (session.get("status", ServerReport.class).formats().inUse() >= Format.FOURTH) {
-      List<Member> sure = doubts.keySet().stream().filter(it -> "".equals(doubts.get(it))).toList();
-      Set<Member> silent = ConcurrentHashMap.newKeySet();
-      List<Member> readOnly =
-          ReadOnlySurvey.askAll(session.client(), sure, silent::add).servers().stream()
-              .map(ReadOnlyReport::server)
-              .toList();
-      silent.forEach(it -> doubts.put(it, "has not said which read-only servers it knows"));
-      doubts.putAll(await(session, saved, readOnly));
-    }
+    List<Member> sure = doubts.keySet().stream().filter(it -> "".equals(doubts.get(it))).toList();
+    Set<Member> silent = ConcurrentHashMap.newKeySet();
+    List<Member> readOnly =
+        ReadOnlySurvey.askAll(session.client(), sure, silent::add).servers().stream()
+            .map(ReadOnlyReport::server)
+            .toList();
+    silent.forEach(it -> doubts.put(it, "has not said which read-only servers it knows"));
+    doubts.putAll(await(session, saved, readOnly));
     return doubts;
   }
 

@@ -10,11 +10,9 @@ import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ReadOnlyReport.Enrolled;
 import dev.ratchet.admin.api.ReadOnlyReport.Listing;
-import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.ReadOnlySurvey;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.directory.tree.Place;
-import dev.ratchet.model.Format;
 import dev.ratchet.platform.Cleanup;
 import dev.ratchet.platform.PrivateFiles;
 import dev.ratchet.platform.Wording;
@@ -178,23 +176,15 @@ public final class ReadOnlyCommand {
       endRemovals(named, session);
       return 0;
     }
-    // Before format 5, nothing outlasts the enrolment, and no server confirms.
-    boolean confirmed = session.get("status", ServerReport.class).formats().inUse() >= Format.FIFTH;
-    List<ReadOnlyReport> cutOff =
-        confirmed || gone
-            ? List.of()
-            : serversOf(session, it -> named.means(it.enrolment()) && !it.linked());
     for (String enrolment : named.entries(session, named::means)) {
-      if (confirmed && !gone) {
+      if (!gone) {
         var _ = session.post("read-only/removal", new Enrolled(enrolment, List.of()), Note.class);
       }
       session.save(new LDIFDeleteChangeRecord(named.dnOf(enrolment)));
     }
     Map<Member, String> doubts = Everywhere.awaitFullServers(session);
     doubts.values().removeIf(String::isEmpty);
-    if (confirmed) {
-      cutOff = awaitErasure(named, session);
-    }
+    List<ReadOnlyReport> cutOff = awaitErasure(named, session);
     System.out.printf(
         "Removed %s. If it may be in the wrong hands, reset the passwords of all who used it.%n",
         named.name);

@@ -6,9 +6,7 @@ import dev.ratchet.admin.api.RosterReport.Removed;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.cli.connect.OneServer;
-import dev.ratchet.model.Format;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -48,29 +46,13 @@ public final class RemoveCommand implements Callable<Integer> {
     Set<String> addresses =
         dead.stream().map(report -> report.server().address()).collect(Collectors.toSet());
     int known = SecretCommand.newestKnownTo(via.target, addresses);
-    for (OneServer.Session session : recorders(cluster)) {
-      for (ServerReport report : dead) {
-        session.command(
-            "gone?secret=" + known + "&address=" + AdminClient.encode(report.server().address()));
-      }
+    OneServer.Session session = via.connect();
+    for (ServerReport report : dead) {
+      session.command(
+          "gone?secret=" + known + "&address=" + AdminClient.encode(report.server().address()));
     }
     SecretCommand.replaceAfterRemoving(via.target, addresses);
     return 0;
-  }
-
-  /** 0.6.0 does not record which secret a removed server knows, so an upgraded one is told too. */
-  private List<OneServer.Session> recorders(ClusterReport cluster) throws IOException {
-    OneServer.Session chosen = via.connect();
-    List<Member> upgraded =
-        cluster.servers().stream()
-            .filter(report -> report.formats().newest() >= Format.FIFTH)
-            .sorted(Comparator.comparing(report -> !report.serving()))
-            .map(ServerReport::server)
-            .toList();
-    return upgraded.isEmpty()
-            || upgraded.stream().anyMatch(member -> member.isCalled(chosen.server().address()))
-        ? List.of(chosen)
-        : List.of(chosen, new OneServer.Session(chosen.client(), upgraded.getFirst()));
   }
 
   /** Leaves out those that an earlier command removed. It may not have finished its rotation. */

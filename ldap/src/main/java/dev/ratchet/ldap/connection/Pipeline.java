@@ -6,7 +6,6 @@ import dev.ratchet.ldap.capacity.Timeline;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.serving.ServingRun;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.write.request.Refusal;
@@ -71,7 +70,6 @@ final class Pipeline {
     @Nullable Slot blocker;
     boolean started;
     boolean answered;
-    long begunNanos;
     int entryBytes;
     int members;
 
@@ -149,9 +147,8 @@ final class Pipeline {
 
     @Override
     public long waitedMillis() {
-      // While changes cannot say their dates, the connection's earlier ones would seem newer.
-      long since = run.replica.format() >= Format.FIFTH ? request.arrivedNanos : begunNanos;
-      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since);
+
+      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.arrivedNanos);
     }
 
     @Override
@@ -318,8 +315,8 @@ final class Pipeline {
 
   private CompletableFuture<Supplier<LdapReply>> begin(Slot slot) {
     try {
-      slot.begunNanos = System.nanoTime();
-      slot.request.timeline.enter(RequestStage.WORK, slot.begunNanos);
+
+      slot.request.timeline.enter(RequestStage.WORK);
       slot.requireWaiting();
       if (followsUnsure(slot)) {
         throw Refusal.of(

@@ -7,7 +7,6 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.serving.ServingRun;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.OwnerRequest;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.security.policy.Caller;
@@ -16,7 +15,6 @@ import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.Requester;
 import dev.ratchet.write.request.WriteOptions;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -112,10 +110,7 @@ final class ForwardedUpdate implements OwnerRequest {
     long stamped = hasFallback() ? run.security.lastStampedUsn() : requester.lastStampedUsn();
     SessionToken seen = run.replica.sessionToken(Math.max(run.directory.seenUsn(), stamped));
     long waited = requester.waitedMillis();
-    OptionalLong arrived =
-        run.replica.format() >= Format.FIFTH
-            ? OptionalLong.of(run.replica.timeMillis() - waited)
-            : OptionalLong.empty();
+    long arrived = run.replica.timeMillis() - waited;
     long id = run.security.departures().forwardId(requester);
     return new OwnerMail.Request(seen, caller, source.message.get(), judged, arrived, id).encode();
   }

@@ -5,8 +5,6 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.security.policy.Caller;
-import java.util.Arrays;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What a server and the owner send each other about one LDAP request. */
@@ -20,28 +18,24 @@ final class OwnerMail {
    * @param message the request and its controls, as the client sent them, or a {@link
    *     dev.ratchet.write.request.ServerWrite}
    * @param judged set if its assertion has {@link LocalTerms}
-   * @param arrivedMillis the write's date in the cluster's time, from format 5 on
-   * @param forwardId see {@link dev.ratchet.write.request.Requester#forwardId}. It goes only with a
-   *     date.
+   * @param arrivedMillis the write's date in the cluster's time
+   * @param forwardId see {@link dev.ratchet.write.request.Requester#forwardId}
    */
   record Request(
       SessionToken seen,
       Caller caller,
       byte[] message,
       @Nullable JudgedAssertion judged,
-      OptionalLong arrivedMillis,
+      long arrivedMillis,
       long forwardId) {
-    /** Comes before a date, where an undated request has its token. */
-    private static final byte[] DATED = {};
 
     static Request decode(byte[] bytes) {
       ByteReader in = new ByteReader(bytes);
-      byte[] first = in.bytes();
-      boolean dated = Arrays.equals(first, DATED);
-      OptionalLong arrived = dated ? OptionalLong.of(in.varLong()) : OptionalLong.empty();
-      long forwardId = dated ? in.varLong() : 0;
+      var _ = in.bytes();
+      long arrived = in.varLong();
+      long forwardId = in.varLong();
       return new Request(
-          SessionToken.decode(dated ? in.bytes() : first),
+          SessionToken.decode(in.bytes()),
           Caller.read(in),
           in.bytes(),
           in.hasMore() ? JudgedAssertion.read(in) : null,
@@ -50,8 +44,9 @@ final class OwnerMail {
     }
 
     byte[] encode() {
-      ByteWriter out = new ByteWriter();
-      arrivedMillis.ifPresent(millis -> out.bytes(DATED).varLong(millis).varLong(forwardId));
+      // The first field is unused.
+      ByteWriter out =
+          new ByteWriter().bytes(new byte[0]).varLong(arrivedMillis).varLong(forwardId);
       caller.write(out.bytes(seen.encode()));
       out.bytes(message);
       if (judged != null) {

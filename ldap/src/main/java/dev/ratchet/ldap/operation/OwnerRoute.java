@@ -2,14 +2,10 @@ package dev.ratchet.ldap.operation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.unboundid.ldap.protocol.ModifyRequestProtocolOp;
 import com.unboundid.ldap.sdk.LDAPException;
-import com.unboundid.ldap.sdk.Modification;
-import com.unboundid.ldap.sdk.ModificationType;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.serving.ServingRun;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.write.request.Counters;
@@ -19,7 +15,6 @@ import dev.ratchet.write.request.Requester;
 import dev.ratchet.write.request.ServerWrite;
 import dev.ratchet.write.request.WriteOptions;
 import dev.ratchet.write.request.WriteResult;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -65,14 +60,12 @@ public final class OwnerRoute {
   public static CompletableFuture<WriteResult> submit(
       ServingRun run, Caller caller, ServerWrite write) {
     Need need = need(run, caller, write.update(), write.options());
-    boolean readsOnlyLdap = run.replica.format() < Format.FIFTH;
-    if (need == Need.NONE || run.relay() != null || (readsOnlyLdap && !isPlainCount(write))) {
+
+    if (need == Need.NONE || run.relay() != null) {
       return run.security.routing().makeHere(caller, write, write.options());
     }
     Here here = options -> makeHere(run, caller, write, options);
-    var source =
-        new ForwardedUpdate.Source(
-            readsOnlyLdap ? () -> asLdapModify(write.update()) : write::encode, _ -> {});
+    var source = new ForwardedUpdate.Source(write::encode, _ -> {});
     return follow(
             need,
             run,
@@ -140,25 +133,5 @@ public final class OwnerRoute {
 
   private static boolean says(LdapReply reply, LDAPException refusal) {
     return reply.message.equals(LdapReply.of(refusal).message);
-  }
-
-  private static boolean isPlainCount(ServerWrite write) {
-    return write.options().assertion() == null
-        && !Counters.in(write.options().askedOf(write.update())).isEmpty();
-  }
-
-  private static byte[] asLdapModify(ParsedWrite update) {
-    List<Modification> mods = new ArrayList<>();
-    for (Mod mod : update.mods()) {
-      ModificationType type =
-          switch (mod.kind()) {
-            case ADD -> ModificationType.ADD;
-            case DELETE -> ModificationType.DELETE;
-            case REPLACE, DISCARD -> ModificationType.REPLACE;
-            case INCREMENT -> ModificationType.INCREMENT;
-          };
-      mods.add(new Modification(type, mod.attr().name(), mod.values().toArray(byte[][]::new)));
-    }
-    return new ModifyRequestProtocolOp(update.dn().toString(), mods).encodeProtocolOp().encode();
   }
 }

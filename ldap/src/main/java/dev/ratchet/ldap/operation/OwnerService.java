@@ -41,12 +41,8 @@ public final class OwnerService implements OwnerHandle.Handler {
       OwnerMail.Request mail, long earliestNanos, BooleanSupplier withdrawn) {
     Requester requester =
         new RemoteRequester(
-            run.pauses,
-            earliestNanos,
-            arrivedNanos(mail, earliestNanos),
-            run.replica.format(),
-            withdrawn,
-            mail.forwardId());
+            run.pauses, earliestNanos, arrivedNanos(mail), withdrawn, mail.forwardId());
+
     AtomicBoolean audited = new AtomicBoolean();
     return catchUp(mail.seen())
         .thenComposeAsync(
@@ -54,11 +50,8 @@ public final class OwnerService implements OwnerHandle.Handler {
         .thenApplyAsync(reply -> answer(mail, audited.get(), reply.get()), run.pool);
   }
 
-  private long arrivedNanos(OwnerMail.Request mail, long sentNanos) {
-    if (mail.arrivedMillis().isEmpty()) {
-      return sentNanos;
-    }
-    long waited = Math.max(0, run.replica.timeMillis() - mail.arrivedMillis().getAsLong());
+  private long arrivedNanos(OwnerMail.Request mail) {
+    long waited = Math.max(0, run.replica.timeMillis() - mail.arrivedMillis());
     return run.pauses.nanos() - MILLISECONDS.toNanos(waited);
   }
 

@@ -7,7 +7,6 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.serving.Relay;
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.model.Format;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.CallThreads;
 import dev.ratchet.readonly.link.Link;
@@ -142,18 +141,11 @@ final class ClientRelay implements Relay {
             throw Refused.notNow("this read-only server is far behind");
           }
           long sentNanos = begunNanos + source.leadNanos();
-          if (source.format() >= Format.FIFTH) {
-            long number = lastNumber.incrementAndGet();
-            return call(
-                source.link(),
-                new Messages.Update(ticket, message, sentNanos, number, waitedMillis, judged),
-                requester);
-          } else if (judged != null) {
-            throw Refused.notNow(
-                "it must be upgraded to take an assertion on this server's values");
-          }
+          long number = lastNumber.incrementAndGet();
           return call(
-              source.link(), new Messages.Update(ticket, message, sentNanos), Requester.STEADFAST);
+              source.link(),
+              new Messages.Update(ticket, message, sentNanos, number, waitedMillis, judged),
+              requester);
         });
   }
 

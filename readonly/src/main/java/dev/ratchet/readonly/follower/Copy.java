@@ -162,7 +162,7 @@ final class Copy implements AutoCloseable {
     return fitsSchema;
   }
 
-  /** Whether it lacks an attribute that bars accounts, which a source of format 4 may withhold. */
+  /** Whether it lacks an attribute that bars accounts, as a copy made under format 4 may. */
   boolean lacksTerms() {
     return lacksTerms;
   }

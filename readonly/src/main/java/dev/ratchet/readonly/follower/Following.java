@@ -1,7 +1,6 @@
 package dev.ratchet.readonly.follower;
 
 import dev.ratchet.model.ByteReader;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.RunId;
 import dev.ratchet.platform.Failures;
@@ -221,8 +220,7 @@ final class Following {
         contacts.requireUnblocked(source.address());
         contacts.greetAgainIfDue(source);
         pull.next(run::pollAfter);
-        if (!from.copy.fitsSchema()
-            || (from.copy.lacksTerms() && source.format() >= Format.FIFTH)) {
+        if (!from.copy.fitsSchema() || from.copy.lacksTerms()) {
           pull.fallBehind();
           seed(source, pull.usn(), "the schema has changed which attributes are secret");
         } else if (first) {

@@ -3,7 +3,6 @@ package dev.ratchet.readonly.follower;
 import dev.ratchet.disk.ReadOnlyDirectory;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.model.Format;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.replication.record.Epochs;
 import java.io.IOException;
@@ -20,8 +19,7 @@ final class HomeCluster {
   private boolean unsaved;
 
   /** Without its source's site and list of servers. */
-  private Messages.Welcome last =
-      new Messages.Welcome("", List.of(), Format.FOURTH, "", Format.FOURTH, Epochs.NONE, "");
+  private Messages.Welcome last = new Messages.Welcome("", List.of(), 0, "", 0, Epochs.NONE, "");
 
   /** What was noted for another {@code source} certificate does not count. */
   HomeCluster(Path file, String source) throws IOException {
@@ -37,11 +35,8 @@ final class HomeCluster {
     return last;
   }
 
-  /** From format 5 on, all servers of a cluster name it. */
   synchronized void require(Messages.Welcome welcome) throws IOException {
-    if (welcome.cluster().isEmpty() && last.clusterFormat() < Format.FIFTH) {
-      return;
-    } else if (!last.cluster().isEmpty() && !last.cluster().equals(welcome.cluster())) {
+    if (!last.cluster().isEmpty() && !last.cluster().equals(welcome.cluster())) {
       throw new IOException("it is not of the cluster that this server has followed");
     }
     var next =

@@ -103,9 +103,7 @@ final class Puller {
 
     /** Lets sign-ins through, but no writes, until the next poll. */
     void fallBehind() {
-      uplink.set(
-          new Uplink.Current(
-              source.link(), source.address(), source.format(), 0, /* polled= */ false));
+      uplink.set(new Uplink.Current(source.link(), source.address(), 0, /* polled= */ false));
     }
 
     long usn() {
@@ -123,8 +121,7 @@ final class Puller {
       leadNanos =
           Math.clamp(leadNanos, news.nanos() - System.nanoTime(), news.nanos() - askedNanos);
       uplink.set(
-          new Uplink.Current(
-              source.link(), source.address(), source.format(), leadNanos, /* polled= */ true));
+          new Uplink.Current(source.link(), source.address(), leadNanos, /* polled= */ true));
       if (news.timeIsGuessed()) {
         clock.guessed(news.timeMillis());
       } else {
@@ -153,7 +150,7 @@ final class Puller {
     private Messages.News poll(LongFunction<Messages.Poll> pollAfter) throws IOException {
       while (true) {
         try {
-          byte[] poll = pollAfter.apply(usn).encode(source.format());
+          byte[] poll = pollAfter.apply(usn).encode();
           return Messages.News.read(source.link().call(Call.POLL, poll, POLL_LIMIT));
         } catch (Refused e) {
           if (e.reason != Refused.Reason.NEEDS_LAYERS) {

@@ -28,7 +28,7 @@ final class Uplink {
    * @param leadNanos at least how far its monotonic clock is ahead of this one
    * @param polled false while the copy awaits layers or a seed, and so would not show a write
    */
-  record Current(Link link, String address, int format, long leadNanos, boolean polled) {}
+  record Current(Link link, String address, long leadNanos, boolean polled) {}
 
   /** One try, which is repeated after a {@link Refused}. */
   interface Attempt<T> {

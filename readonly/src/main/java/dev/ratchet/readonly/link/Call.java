@@ -28,7 +28,7 @@ public enum Call {
   CERTIFICATE,
   /** Asks for a {@link Permit} of so many milliseconds. It comes as a change, if at all. */
   PERMIT,
-  /** The number of an update whose client has left. The answer is empty. It needs format 5. */
+  /** The number of an update whose client has left. The answer is empty. */
   WITHDRAW,
   /** The {@link Messages.Hello} of a removed server that has no data left. The answer is empty. */
   ERASED

@@ -5,8 +5,8 @@ import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Change;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.LayerHead;
+import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.replication.record.ChangeCodec;
@@ -62,7 +62,7 @@ public final class Messages {
    * The source's site, and all full servers.
    *
    * @param format the link's
-   * @param cluster its ID, which is empty on a link of format 4
+   * @param cluster its ID
    * @param digestOfProof see {@link LastWelcome}
    */
   public record Welcome(
@@ -76,25 +76,23 @@ public final class Messages {
     public static Welcome read(ByteReader in) {
       String site = in.text();
       List<Listed> servers = in.list(Listed::read);
-      return in.hasMore()
-          ? new Welcome(
-              site,
-              servers,
-              in.varInt(),
-              in.text(),
-              in.varInt(),
-              LastWelcome.readEpochs(in),
-              in.text())
-          : new Welcome(site, servers, Format.FOURTH, "", Format.FOURTH, Epochs.NONE, "");
+      if (!in.hasMore()) {
+        throw new MalformedException("its release is older than 0.7.0, so upgrade it");
+      }
+      return new Welcome(
+          site,
+          servers,
+          in.varInt(),
+          in.text(),
+          in.varInt(),
+          LastWelcome.readEpochs(in),
+          in.text());
     }
 
     public byte[] encode() {
       ByteWriter out = new ByteWriter().text(site).list(servers, Listed::write);
-      if (format >= Format.FIFTH) {
-        out.varLong(format).text(cluster).varLong(clusterFormat);
-        LastWelcome.write(epochs, out).text(digestOfProof);
-      }
-      return out.toArray();
+      out.varLong(format).text(cluster).varLong(clusterFormat);
+      return LastWelcome.write(epochs, out).text(digestOfProof).toArray();
     }
   }
 
@@ -128,14 +126,11 @@ public final class Messages {
           in.varLong(),
           in.text(),
           in.list(from -> new SettingReport(from.text(), from.text(), from.text(), from.flag())),
-          in.hasMore() ? new Troubles(in.texts(), in.texts()) : Troubles.NONE);
+          new Troubles(in.texts(), in.texts()));
     }
 
     public byte[] encode() {
-      return encode(Format.NEWEST);
-    }
 
-    public byte[] encode(int format) {
       ByteWriter out =
           new ByteWriter()
               .varLong(afterUsn)
@@ -147,8 +142,7 @@ public final class Messages {
                           .text(each.inUse())
                           .text(each.ofCluster())
                           .flag(each.own()));
-      return (format >= Format.FIFTH ? out.texts(troubles.alarms).texts(troubles.warnings) : out)
-          .toArray();
+      return out.texts(troubles.alarms).texts(troubles.warnings).toArray();
     }
   }
 
@@ -165,8 +159,8 @@ public final class Messages {
    * @param passwords all that the follower may hold in a link's first news, and then what changed
    * @param timeMillis the cluster's time
    * @param nanos the source's monotonic clock
-   * @param purgeHorizon the source's, for a copy that has these changes; or 0, as before format 5
-   * @param timeIsGuessed the source lacks the cluster's time, which it does not say before format 5
+   * @param purgeHorizon the source's, for a copy that has these changes, or 0
+   * @param timeIsGuessed the source lacks the cluster's time
    */
   public record News(
       SessionToken end,
@@ -359,8 +353,7 @@ public final class Messages {
    *
    * @param message the request and its controls, as the client sent them
    * @param sentNanos it was not sent before this reading of the source's monotonic clock
-   * @param number names it in a {@link Call#WITHDRAW}. Before format 5 it is 0, and ends the
-   *     message.
+   * @param number names it in a {@link Call#WITHDRAW}.
    * @param waitedMillis how long it had waited by {@code sentNanos}
    * @param judged its assertion, if the follower has judged terms that only it can
    */
@@ -371,28 +364,20 @@ public final class Messages {
       long number,
       long waitedMillis,
       byte @Nullable [] judged) {
-    public Update(byte[] ticket, byte[] message, long sentNanos) {
-      this(ticket, message, sentNanos, 0, 0, null);
-    }
 
     public static Update read(ByteReader in) {
-      Update bare = new Update(in.bytes(), in.bytes(), in.fixed64());
-      return in.hasMore()
-          ? new Update(
-              bare.ticket,
-              bare.message,
-              bare.sentNanos,
-              in.varLong(),
-              in.varInt(),
-              in.hasMore() ? in.bytes() : null)
-          : bare;
+      return new Update(
+          in.bytes(),
+          in.bytes(),
+          in.fixed64(),
+          in.varLong(),
+          in.varInt(),
+          in.hasMore() ? in.bytes() : null);
     }
 
     public byte[] encode() {
       ByteWriter out = new ByteWriter().bytes(ticket).bytes(message).fixed64(sentNanos);
-      if (number != 0) {
-        out.varLong(number).varLong(waitedMillis);
-      }
+      out.varLong(number).varLong(waitedMillis);
       return (judged == null ? out : out.bytes(judged)).toArray();
     }
   }

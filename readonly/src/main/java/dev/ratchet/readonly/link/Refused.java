@@ -15,7 +15,7 @@ public final class Refused extends IOException {
     NEEDS_LAYERS,
     /** So do its layers. */
     NEEDS_SEED,
-    /** It is removed, and the cluster waits for its {@link Call#ERASED}. It needs format 5. */
+    /** It is removed, and the cluster waits for its {@link Call#ERASED}. */
     REMOVED_UNCONFIRMED
   }
 

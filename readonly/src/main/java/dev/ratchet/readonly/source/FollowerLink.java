@@ -1,7 +1,6 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.model.ByteReader;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Credential;
@@ -81,7 +80,6 @@ final class FollowerLink implements Link.Handler {
     if (!enrolment.holdsIn(run.directory())) {
       boolean awaited =
           hello instanceof Messages.Hello said
-              && said.newestFormat() >= Format.FIFTH
               && !Removal.awaiting(run.directory(), enrolment, said.address()).isEmpty();
       throw new Refused(
           awaited ? Refused.Reason.REMOVED_UNCONFIRMED : Refused.Reason.REMOVED,
@@ -110,8 +108,7 @@ final class FollowerLink implements Link.Handler {
         settings = poll.settings();
         troubles = poll.troubles();
         follows(poll.state());
-        Messages.News news =
-            supply.after(poll.afterUsn(), Objects.requireNonNull(hello).newestFormat());
+        Messages.News news = supply.after(poll.afterUsn());
         lagChanges = news.more() ? source.frontier.usn() - news.end().usn() : 0;
         yield news.encode();
       }

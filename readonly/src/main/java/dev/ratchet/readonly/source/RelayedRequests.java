@@ -111,7 +111,6 @@ final class RelayedRequests {
             run.security().pauses(),
             sentNanos,
             sentNanos - TimeUnit.MILLISECONDS.toNanos(asked.waitedMillis()),
-            run.handle().format(),
             () -> !link.isOpen() || withdrawn.contains(asked.number()));
     LdapReply reply =
         Waits.on(

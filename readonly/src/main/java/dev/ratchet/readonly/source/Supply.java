@@ -1,7 +1,6 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.model.Change;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.readonly.link.HeldPassword;
 import dev.ratchet.readonly.link.Messages;
@@ -76,7 +75,7 @@ final class Supply {
     return changes.stream().allMatch(last -> last.usn() <= head(last.run()));
   }
 
-  synchronized Messages.News after(long afterUsn, int format) throws IOException {
+  synchronized Messages.News after(long afterUsn) throws IOException {
     long untilUsn = frontier.awaitPast(afterUsn);
     List<Redacted> news = new ArrayList<>();
     long usn = afterUsn;
@@ -108,8 +107,8 @@ final class Supply {
         usn < untilUsn,
         run.handle().timeMillis(),
         System.nanoTime(),
-        format >= Format.FIFTH ? purgeHorizonAt(usn) : 0,
-        format >= Format.FIFTH && !knowsTime);
+        purgeHorizonAt(usn),
+        !knowsTime);
   }
 
   /** It rests on the undeletes that had arrived here, so the follower must have those first. */

@@ -30,10 +30,8 @@ final class HomeClusterTest {
   }
 
   @Test
-  void aSourceMayNameNoClusterOnlyUntilTheUpgradeIsOver() throws IOException {
+  void aSourceMustNameItsCluster() throws IOException {
     meet("first", "real", Format.FOURTH);
-    meet("first", "", Format.FOURTH);
-    meet("first", "real", Format.FIFTH);
     assertThatThrownBy(() -> meet("first", "", Format.FOURTH)).hasMessageContaining("not of");
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.readonly.link.Allowance;
@@ -73,8 +72,7 @@ public final class LostAnswers {
               .syncUninterruptibly()
               .channel();
       String address = "127.0.0.1:" + ((InetSocketAddress) port.localAddress()).getPort();
-      uplink.set(
-          new Uplink.Current(dialer.dial(address), address, Format.NEWEST, 0, /* polled= */ true));
+      uplink.set(new Uplink.Current(dialer.dial(address), address, 0, /* polled= */ true));
       SessionPoints points =
           new SessionPoints(uplink, new Bookmark(new Position(RunId.IMPORT, 0), List.of()));
       SignIns signIns =
