@@ -8,4 +8,6 @@
 
 **Fix.** `GroupType` reads it once, for `tokenGroups` and `sAMAccountType`. A chain of groups ends at a list.
 
-**Test.** `DomainEntriesTest.aMailingListGivesNoTokenGroup`.
+**It came back** for an imported group, which stores a `sAMAccountType`. That value won, so a group that was made a list was still found as a security group. A stored `groupType` now decides.
+
+**Tests.** `DomainEntriesTest.aMailingListGivesNoTokenGroup` and `aStoredAccountTypeFollowsTheGroupsType`.

@@ -34,6 +34,22 @@ class DomainEntriesTest extends OneClinic {
   }
 
   @Test
+  void aStoredAccountTypeFollowsTheGroupsType() throws Exception {
+    String group =
+        add("billing", "objectClass: group", "groupType: -2147483646", "sAMAccountType: 268435456");
+
+    for (String types : List.of("8 268435457", "-2147483644 536870912", "16 1073741824")) {
+      String[] pair = types.split(" ", -1);
+      admin.modify(group, new Modification(ModificationType.REPLACE, "groupType", pair[0]));
+
+      assertThat(admin.getEntry(group).getAttributeValues("sAMAccountType")).containsExactly(pair[1]);
+      assertThat(find("(sAMAccountType=" + pair[1] + ")")).contains(group);
+      assertThat(find("(sAMAccountType=268435456)")).doesNotContain(group);
+    }
+    admin.delete(group);
+  }
+
+  @Test
   void aUserIsAPersonAndNeedsNoSurname() throws Exception {
     String bare = add("bob", "objectClass: user");
     String chain = add("scanner", "objectClass: organizationalPerson", "objectClass: user");

@@ -25,7 +25,7 @@ record ViewValues(Entry entry, EntryFinder lookup) {
 
   List<byte[]> of(View view) {
     List<byte[]> stored = stored(view);
-    if (view.isDefault() && !stored.isEmpty()) {
+    if (view.isDefault() && !stored.isEmpty() && !followsGroupType(view)) {
       return stored;
     }
     return switch (view) {
@@ -51,6 +51,13 @@ record ViewValues(Entry entry, EntryFinder lookup) {
       case WHEN_CHANGED -> time(entry.dates().modifyTimestamp());
       case TOKEN_GROUPS -> entry.sidsOf(Dependence.ofGroups(this::securityGroups));
     };
+  }
+
+  /** An imported sAMAccountType tells what the group was before its groupType was last written. */
+  private boolean followsGroupType(View view) {
+    return view == View.ACCOUNT_TYPE
+        && category() == Category.GROUP
+        && !stored(View.GROUP_TYPE).isEmpty();
   }
 
   private long[] securityGroups() {
