@@ -35,6 +35,7 @@ public final class Layout {
       aside.add(block);
       layout.read(block);
     }
+    layout.policies.readMembers();
     return layout;
   }
 
@@ -43,6 +44,7 @@ public final class Layout {
     for (Block block = reader.next(); block != null; block = reader.next()) {
       layout.read(block);
     }
+    layout.policies.readMembers();
     return layout;
   }
 

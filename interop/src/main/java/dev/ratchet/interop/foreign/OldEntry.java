@@ -1,5 +1,6 @@
 package dev.ratchet.interop.foreign;
 
+import dev.ratchet.interop.ldif.RangedValues;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -60,6 +61,15 @@ public final class OldEntry {
   List<Dn> names(String name) {
     return fields(name).stream()
         .flatMap(field -> Stream.ofNullable(Dn.parseOrNull(field.value())))
+        .toList();
+  }
+
+  /** The values of an attribute that may have come in ranges. */
+  List<byte[]> inAllRanges(String name) {
+    return fields.entrySet().stream()
+        .filter(held -> RangedValues.withoutRange(held.getKey()).equals(key(name)))
+        .flatMap(held -> held.getValue().stream())
+        .map(Field::value)
         .toList();
   }
 

@@ -150,6 +150,14 @@ public final class OldPolicies {
     }
   }
 
+  /**
+   * After the last offer from a file, which may lack memberOf. A running server always gives that,
+   * and its groups' members may have changed since they were offered.
+   */
+  void readMembers() {
+    groups.resolve(applied.keySet());
+  }
+
   /** Whether the entry may decide about accounts, and was not offered. */
   public boolean lacks(OldEntry entry) {
     if (isUnforeseenSignIn(entry)) {

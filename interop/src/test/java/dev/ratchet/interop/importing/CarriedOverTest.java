@@ -1,5 +1,8 @@
 package dev.ratchet.interop.importing;
 
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.ratchet.interop.importing.Imports.BASE;
 import static dev.ratchet.interop.importing.Imports.entries;
 import static dev.ratchet.interop.importing.Imports.entry;
@@ -104,8 +107,11 @@ class CarriedOverTest {
     assertThat(imports.report).noneMatch(line -> line.contains("looking for them"));
   }
 
-  @Test
-  void aFineGrainedPolicyComesBeforeTheDomains() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"memberOf", "member", "member;range=0-*"})
+  void aFineGrainedPolicyComesBeforeTheDomains(String link) throws IOException {
+    UnaryOperator<String> up = name -> link.equals("memberOf") ? "|memberOf: " + name : "";
+    UnaryOperator<String> down = name -> link.equals("memberOf") ? "" : "|" + link + ": " + name;
     String user = ",dc=x|objectClass: user|userAccountControl: 512|pwdLastSet: 132000000000000000";
     String group = ",dc=x|objectClass: group|groupType: -2147483646";
     String policy = ",dc=x|objectClass: msDS-PasswordSettings|msDS-PasswordSettingsPrecedence: ";
@@ -118,12 +124,12 @@ class CarriedOverTest {
             "cn=brief"
                 + policy
                 + "2|msDS-PSOAppliesTo: cn=inner,dc=x|msDS-PSOAppliesTo: cn=named,dc=x|msDS-MaximumPasswordAge: -600000000|msDS-MinimumPasswordLength: 20",
-            "cn=nested" + user + "|memberOf: cn=inner,dc=x",
+            "cn=nested" + user + up.apply("cn=inner,dc=x"),
             "cn=primary" + user + "|primaryGroupID: 1105",
-            "cn=named" + user + "|memberOf: cn=services,dc=x",
+            "cn=named" + user + up.apply("cn=services,dc=x"),
             "cn=plain" + user + "||" + Imports.devices(10_000),
-            "cn=inner" + group + "|memberOf: cn=services,dc=x",
-            "cn=services" + group + "|objectSid: S-1-5-21-1-2-3-1105");
+            "cn=inner" + group + up.apply("cn=services,dc=x") + down.apply("cn=nested,dc=x"),
+            "cn=services" + group + "|objectSid: S-1-5-21-1-2-3-1105" + down.apply("cn=inner,dc=x") + down.apply("cn=named,dc=x"));
 
     assertThat(policyFrom(ldif, "cn=lasting"))
         .contains("pwdMaxAge: 0")
