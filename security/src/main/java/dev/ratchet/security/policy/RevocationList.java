@@ -1,5 +1,13 @@
 package dev.ratchet.security.policy;
 
+import org.bouncycastle.asn1.x509.Extensions;
+import org.bouncycastle.asn1.x509.CRLReason;
+import org.bouncycastle.asn1.ASN1Integer;
+import org.bouncycastle.asn1.ASN1Enumerated;
+import java.util.function.Function;
+import java.util.Optional;
+import java.util.Comparator;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -45,7 +53,17 @@ public final class RevocationList {
 
   private static final int OVERHEAD_BYTES = 256;
 
+  /** When a list was made. Its number orders those of one second. */
+  private record Issue(long millis, BigInteger number) {
+    static final Comparator<Issue> ORDER =
+        Comparator.comparingLong(Issue::millis).thenComparing(Issue::number);
+  }
+
+  /** The certificates that one list puts on hold, and those that it releases. Both are sorted. */
+  private record Holds(Issue issue, long[] held, long[] released) {}
+
   private final long[] revoked;
+  private final List<Holds> holds = new ArrayList<>();
   private final boolean whole;
 
   private RevocationList(byte[] value) {
@@ -74,13 +92,31 @@ public final class RevocationList {
     return whole;
   }
 
-  boolean revokes(X509Certificate certificate) {
-    byte[] issuer = canonical(certificate.getIssuerX500Principal());
-    return Arrays.binarySearch(revoked, key(issuer, certificate.getSerialNumber())) >= 0;
+  /** A hold lasts until a later list releases it (RFC 5280, 5.3.1). Nothing ends a revocation. */
+  static boolean revoke(List<RevocationList> lists, X509Certificate certificate) {
+    long key = key(canonical(certificate.getIssuerX500Principal()), certificate.getSerialNumber());
+    Optional<Issue> release = latest(lists, Holds::released, key);
+    return lists.stream().anyMatch(list -> Arrays.binarySearch(list.revoked, key) >= 0)
+        || latest(lists, Holds::held, key)
+            .filter(hold -> release.isEmpty() || Issue.ORDER.compare(hold, release.get()) >= 0)
+            .isPresent();
+  }
+
+  private static Optional<Issue> latest(
+      List<RevocationList> lists, Function<Holds, long[]> keys, long key) {
+    return lists.stream()
+        .flatMap(list -> list.holds.stream())
+        .filter(holds -> Arrays.binarySearch(keys.apply(holds), key) >= 0)
+        .map(Holds::issue)
+        .max(Issue.ORDER);
   }
 
   private int heapBytes() {
-    return OVERHEAD_BYTES + Long.BYTES * revoked.length;
+    return OVERHEAD_BYTES
+        + Long.BYTES * revoked.length
+        + holds.stream()
+            .mapToInt(each -> OVERHEAD_BYTES + Long.BYTES * (each.held.length + each.released.length))
+            .sum();
   }
 
   /** The item is a list, a PKCS #7 bundle or a certificate. Anything else throws. */
@@ -99,7 +135,9 @@ public final class RevocationList {
     }
   }
 
-  private static void read(CertificateList list, LongConsumer keys) {
+  private void read(CertificateList list, LongConsumer keys) {
+    LongStream.Builder held = LongStream.builder();
+    LongStream.Builder released = LongStream.builder();
     byte[] issuer = canonical(list.getIssuer());
     for (Enumeration<?> all = list.getRevokedCertificateEnumeration(); all.hasMoreElements(); ) {
       TBSCertList.CRLEntry entry = (TBSCertList.CRLEntry) all.nextElement();
@@ -108,8 +146,35 @@ public final class RevocationList {
           instanceof GeneralNames other) {
         issuer = canonical(X500Name.getInstance(other.getNames()[0].getName()));
       }
-      keys.accept(key(issuer, entry.getUserCertificate().getValue()));
+      LongConsumer kind =
+          switch (reasonOf(entry)) {
+            case CRLReason.certificateHold -> held;
+            case CRLReason.removeFromCRL -> released;
+            default -> keys;
+          };
+      kind.accept(key(issuer, entry.getUserCertificate().getValue()));
     }
+    Holds own =
+        new Holds(issueOf(list), held.build().sorted().toArray(), released.build().sorted().toArray());
+    if (own.held.length + own.released.length > 0) {
+      holds.add(own);
+    }
+  }
+
+  private static int reasonOf(TBSCertList.CRLEntry entry) {
+    return Extensions.getExtensionParsedValue(entry.getExtensions(), Extension.reasonCode)
+            instanceof ASN1Enumerated reason
+        ? reason.getValue().intValue()
+        : CRLReason.unspecified;
+  }
+
+  private static Issue issueOf(CertificateList list) {
+    return new Issue(
+        list.getThisUpdate().getDate().toInstant().toEpochMilli(),
+        Extensions.getExtensionParsedValue(list.getTBSCertList().getExtensions(), Extension.cRLNumber)
+                instanceof ASN1Integer number
+            ? number.getValue()
+            : BigInteger.ZERO);
   }
 
   private static byte[] canonical(X500Name name) {

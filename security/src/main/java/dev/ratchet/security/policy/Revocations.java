@@ -60,9 +60,7 @@ public final class Revocations {
   }
 
   boolean revokes(X509Certificate certificate) {
-    return lists().values().stream()
-        .flatMap(List::stream)
-        .anyMatch(list -> list.revokes(certificate));
+    return RevocationList.revoke(lists().values().stream().flatMap(List::stream).toList(), certificate);
   }
 
   /** An earlier release or an import may have stored a list that a write could not. */

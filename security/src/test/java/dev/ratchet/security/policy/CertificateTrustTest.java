@@ -1,5 +1,9 @@
 package dev.ratchet.security.policy;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.bouncycastle.asn1.x509.CRLNumber;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -145,7 +149,7 @@ class CertificateTrustTest {
             Arrays.concatenate(list(root, 1).getBytes(UTF_8), der),
             Arrays.concatenate(pem.getBytes(UTF_8), root.certificate.getEncoded()))) {
       assertThat(RevocationList.of(file).isWhole()).isTrue();
-      assertThat(RevocationList.of(file).revokes(revoked.certificate)).isTrue();
+      assertThat(RevocationList.revoke(List.of(RevocationList.of(file)), revoked.certificate)).isTrue();
     }
     for (byte[] file :
         List.of(
@@ -154,6 +158,31 @@ class CertificateTrustTest {
             Arrays.concatenate(der, Arrays.copyOf(der, 50)))) {
       assertThat(RevocationList.of(file).isWhole()).isFalse();
     }
+  }
+
+  /** Each list is its second, its number and the card's reason: 6 holds, and 8 releases. */
+  @ParameterizedTest
+  @CsvSource({
+    "0 1 6, true",
+    "0 1 8, false",
+    "0 1 6;0 2 8, false",
+    "5 1 8;0 2 6, false",
+    "0 1 6;0 1 8, true",
+    "0 1 6;0 2 8;0 3 6, true",
+    "0 1 1;0 2 8, true"
+  })
+  void onlyALaterListReleasesACardAndOnlyFromAHold(String lists, boolean refused) throws Exception {
+    Card root = issue(null, LATER, authority(0));
+    Card card = issue(root, LATER);
+    List<RevocationList> given = new ArrayList<>();
+    for (String each : lists.split(";", -1)) {
+      int[] fields = Stream.of(each.split(" ", -1)).mapToInt(Integer::parseInt).toArray();
+      var list = new JcaX509v2CRLBuilder(root.certificate, date(NOW + 1000L * fields[0]));
+      list.addExtension(Extension.cRLNumber, false, new CRLNumber(BigInteger.valueOf(fields[1])));
+      list.addCRLEntry(card.certificate.getSerialNumber(), date(NOW), fields[2]);
+      given.add(RevocationList.of(list.build(signer(root.keys)).getEncoded()));
+    }
+    assertThat(RevocationList.revoke(given, card.certificate)).isEqualTo(refused);
   }
 
   @Test
@@ -217,8 +246,8 @@ class CertificateTrustTest {
     String list = list(root, 10_000);
     RevocationList parsed = RevocationList.of(list.getBytes(UTF_8));
     assertThat(RevocationList.of(list.getBytes(UTF_8))).isSameAs(parsed);
-    assertThat(parsed.revokes(issue(root, LATER).certificate)).isTrue();
-    assertThat(parsed.revokes(issue(issue(null, LATER), LATER).certificate)).isFalse();
+    assertThat(RevocationList.revoke(List.of(parsed), issue(root, LATER).certificate)).isTrue();
+    assertThat(RevocationList.revoke(List.of(parsed), issue(issue(null, LATER), LATER).certificate)).isFalse();
 
     try (WritableStore store = new WritableStore(folder)) {
       List<Mod> most =
