@@ -39,6 +39,9 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
 
   public final AtomicInteger submitted = new AtomicInteger();
 
+  /** How far the cluster's time is ahead of this machine's clock. */
+  public volatile long aheadMillis;
+
   volatile boolean tokenUnchanged = true;
   volatile boolean current = true;
   volatile long commonUsn = Long.MAX_VALUE;
@@ -151,7 +154,7 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
 
   @Override
   public long timeMillis() {
-    return System.currentTimeMillis();
+    return System.currentTimeMillis() + aheadMillis;
   }
 
   @Override

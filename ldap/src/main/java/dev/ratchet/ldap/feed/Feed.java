@@ -18,7 +18,6 @@ import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.store.RowWatch;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -195,7 +194,7 @@ public final class Feed {
       positions = nextPositions.join();
       nextPositions = persists ? run.replica.shownPositions() : nextPositions;
     }
-    seconds = Instant.now().getEpochSecond();
+    seconds = TimeUnit.MILLISECONDS.toSeconds(run.replica.timeMillis());
     usn = run.directory.appliedUsn();
     viewHash = view.hash();
     displaced = DisplacedNames.of(run.directory);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param seen covers all that the client was sent
  * @param invocation a hash of the issuer's invocation ID
  * @param clientUsn the client has every change up to this uSNChanged of the issuer
- * @param seconds when it was made, by the issuer's clock
+ * @param seconds when it was made, by the cluster's time
  * @param positions by a {@link #hash} of their runs, how much the client has of other servers'
  *     journals
  */

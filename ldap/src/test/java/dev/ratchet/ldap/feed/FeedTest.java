@@ -436,6 +436,17 @@ class FeedTest {
   }
 
   @Test
+  void aCookieIsDatedByTheClustersTime() throws Exception {
+    clinic.replica.aheadMillis = TimeUnit.HOURS.toMillis(1);
+    long before = clinic.replica.timeMillis() / 1000;
+    Copy copy = new Copy(admin, PEOPLE, "(sn=Name1)");
+    copy.visit();
+
+    assertThat(FeedCookie.decode(copy.cookie.stringValue()).seconds())
+        .isBetween(before, clinic.replica.timeMillis() / 1000);
+  }
+
+  @Test
   void openLdapIsToldToSearchAgainByAnErrorThatItRetries() throws Exception {
     try (LDAPConnection reader = clinic.as(5)) {
       BlockingQueue<String> news = new LinkedBlockingQueue<>();
