@@ -1,5 +1,6 @@
 package dev.ratchet.admin;
 
+import dev.ratchet.write.request.ParsedWrite;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.NURSES;
@@ -70,6 +71,36 @@ class DeskActionsTest extends TwoStores {
 
       assertThat(done.get().password()).isNotEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"enable", "unlock"})
+  void aBarThatIsSetWhileTheLiftWaitsStays(String kind) throws Exception {
+    boolean enables = kind.equals("enable");
+    if (enables) {
+      take(action("disable"));
+    }
+    ParsedWrite bar =
+        east.parse(
+            modify(
+                ANN,
+                enables
+                    ? "replace: nsAccountLock|nsAccountLock: TRUE"
+                    : "replace: pwdAccountLockedTime|pwdAccountLockedTime: 000001010000Z"));
+    Desk.Action lift = action(kind);
+    long checks = east.core.checks();
+    east.core.hold();
+    try (var threads = Executors.newCachedThreadPool()) {
+      threads.execute(() -> security.write(security.operator(), bar, WriteOptions.NONE).join());
+      east.core.awaitCheck(checks + 1);
+      var done = threads.submit(() -> take(lift));
+      east.core.awaitCheck(checks + 2);
+      east.core.release();
+
+      assertThatThrownBy(done::get).hasMessageContaining("has changed");
+    }
+    assertThat(security.bind(ANN, "pw".getBytes(UTF_8), "").join().code())
+        .isEqualTo(ResultCode.INVALID_CREDENTIALS);
   }
 
   @Test

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  */
 public record DeskActions(DeskView view, OperatorWrites writes) {
   private static final WriteOptions PERMISSIVE = new WriteOptions(null, false, false, true, false);
-  private static final int RESET_TRIES = 20;
+  private static final int TRIES = 20;
 
   public Desk.Done take(Desk.Action action) {
     Entry account = view.account(action.id());
@@ -49,16 +49,22 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
 
   private static Entry asShown(Entry account, Desk.Action action) {
     if (!action.state().isEmpty() && !action.state().equals(DeskView.state(account))) {
-      throw new HttpRefusal(
-          409, "Not done: the account has changed since this page showed it. See its history.");
+      throw changedSinceShown();
     }
     return account;
+  }
+
+  private static HttpRefusal changedSinceShown() {
+    return new HttpRefusal(
+        409, "Not done: the account has changed since this page showed it. See its history.");
   }
 
   /** It would lift a permanent lock too, so that must be one which the page has shown. */
   private Desk.Done unlock(Entry account, Desk.Action action) {
     boolean permanent = Bars.isPermanent(Account.lock(account));
-    return modify(permanent ? asShown(account, action) : account, "Unlocked.", LockEdits.lift());
+    return done(
+        writeInSameState(permanent ? asShown(account, action) : account, List.of(LockEdits.lift())),
+        "Unlocked.");
   }
 
   private Desk.Done undelete(Entry account) {
@@ -88,9 +94,12 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
     Desk.Done done =
         lifts.isEmpty()
             ? new Desk.Done("It was not disabled.", "")
-            : modify(account, "Enabled.", lifts.toArray(Mod[]::new));
+            : done(writeInSameState(account, lifts), "Enabled.");
     if (view.directory().get(account.id()) instanceof Entry now
         && view.security().isClosed(DeskView.usualWay(now), now)) {
+      if (Bars.disabled(now) && !DeskView.state(now).equals(DeskView.state(account))) {
+        throw new HttpRefusal(409, "Someone has just disabled the account again. See its history.");
+      }
       List<String> rest =
           view.security().obstacles(now, type -> view.access().attribute(now, type));
       throw new HttpRefusal(
@@ -119,11 +128,12 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
           writes.write(
               new ParsedWrite.Modify(read.dn(), mods),
               unlessRenamed(read).unlessChanged(List.of(read)));
-      if (tries == RESET_TRIES
+      if (tries == TRIES
           || !result.code().equals(ResultCode.ASSERTION_FAILED)
-          || !(view.directory().get(account.id()) instanceof Entry now)
-          || !DeskView.state(now).equals(DeskView.state(account))) {
+          || !(view.directory().get(account.id()) instanceof Entry now)) {
         return result;
+      } else if (!DeskView.state(now).equals(DeskView.state(account))) {
+        throw changedSinceShown();
       }
       read = now;
     }
