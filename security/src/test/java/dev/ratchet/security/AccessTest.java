@@ -212,4 +212,17 @@ class AccessTest {
   void theAdministratorsEntryStays() {
     assertThat(server.code(delete(ADMIN))).isEqualTo(53);
   }
+
+  @Test
+  void aReaderRuleTakesNoScope() {
+    String scope = "ratchetScope: ou=icu,o=h";
+    String rule = "dn: cn=app,cn=config|objectClass: ratchetAccessRule|member: " + CAT;
+    assertThat(server.code(rule + "|ratchetRole: reader|" + scope)).isEqualTo(19);
+    server.save(rule + "|ratchetRole: reader");
+    assertThat(server.code(modify("cn=app,cn=config", "add: ratchetScope|" + scope))).isEqualTo(19);
+    server.save(
+        modify("cn=app,cn=config", "replace: ratchetRole|ratchetRole: proxy|-|add: ratchetScope|" + scope));
+    assertThat(server.code(modify("cn=app,cn=config", "replace: ratchetRole|ratchetRole: reader")))
+        .isEqualTo(19);
+  }
 }

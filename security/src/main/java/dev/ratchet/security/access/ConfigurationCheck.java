@@ -93,7 +93,18 @@ public final class ConfigurationCheck {
           role != Role.GROUP_OWNER
               || ModifiedValues.after(rule, Types.MEMBER.attr(), mods).isEmpty(),
           "the role group-owner is for the owners of all groups in its scope, and takes no member");
+      // A rule that an earlier release stored can still gain and lose members.
+      require(
+          role != Role.READER
+              || mods.stream().noneMatch(ConfigurationCheck::givesRoleOrScope)
+              || ModifiedValues.after(rule, RuleLimit.SCOPE.attr(), mods).isEmpty(),
+          "the role reader holds for the whole base, and takes no ratchetScope; hide entries by a read rule");
     }
+  }
+
+  private static boolean givesRoleOrScope(Mod mod) {
+    return mod.kind() != Mod.Kind.DELETE
+        && (mod.attr().key().equals("ratchetrole") || mod.attr().equals(RuleLimit.SCOPE.attr()));
   }
 
   /** A rule without a scope, or without attributes, is about more than any that has some. */
