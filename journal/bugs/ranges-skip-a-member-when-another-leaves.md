@@ -1,15 +1,11 @@
-# Ranges skip a member when another leaves
+# Ranges skipped a member when another left
 
-**Found** by a model that read the code for broken promises, and tried them on a real server. A member left between the reads of `member;range=0-9` and `member;range=10-*`, and the client never got the eleventh.
+**Found by** a model, testing real servers after reading the code.
 
-**Cause.** A range goes by position in the group as it is at each request, and a request carries no cookie.
+**How it showed.** A client read `member;range=0-9` and then `10-*`. One of the first ten left between the two, and the client never got the eleventh.
 
-**Not fixed.** These were tried on paper.
+**Cause.** A range went by position in the group as it was at each request.
 
-| Option | Why not |
-|---|---|
-| Keep the list on the connection, and cut later ranges from it | It would show a member whose removal the same connection has seen, and hold whole groups in memory. |
-| Remember the last value sent, and go on after it | The server cannot tell the next part of a read from an unrelated request. It also fails for a client that uses a pool, and for an attribute whose order follows its stamps. |
-| Answer the first range with all values | That is right for a client that reads to the asterisk. It gives a client that asked for ten values 250,000, which the manual does not allow. |
+**Fix.** A connection keeps hashes of the last 32 values that it was sent of an attribute. A range that starts where that one ended goes on after them. If all 32 have left it starts over, since a repeat does less harm than a gap. Keeping every value sent would be exact in any order, but costs 8 MB for a group of a million. Nothing tells another connection where the client was.
 
-**Test.** The script of this name in `known-issues/groups`.
+**Test.** `ActiveDirectoryTest.rangesMissNobodyWhoStays`.

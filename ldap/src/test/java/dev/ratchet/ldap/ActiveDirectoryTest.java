@@ -1,5 +1,9 @@
 package dev.ratchet.ldap;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import static dev.ratchet.ldap.Clinic.BASE;
 import static dev.ratchet.ldap.Clinic.EVERYONE;
 import static dev.ratchet.ldap.Clinic.user;
@@ -227,6 +231,38 @@ class ActiveDirectoryTest extends OneClinic {
                 .getAttributeValues("member;range=1500-*")));
     assertThat(members).hasSize(Clinic.USERS).doesNotHaveDuplicates();
     assertThat(admin.getEntry(EVERYONE, "member;range=2000-*").getAttributes()).isEmpty();
+  }
+
+  /** After the first range, the values from one position up to another leave. */
+  @ParameterizedTest
+  @CsvSource({"member,0,1", "member,9,10", "member,5,12", "member,0,10", "seeAlso,0,1", "seeAlso,9,11"})
+  void rangesMissNobodyWhoStays(String attribute, int from, int to) throws Exception {
+    String group = "cn=ranged," + BASE;
+    Entry added = new Entry("dn: " + group, "objectClass: groupOfNames", "member: " + user(1));
+    added.addAttribute(attribute, IntStream.rangeClosed(1, 35).mapToObj(Clinic::user).toList());
+    admin.add(added);
+    try {
+      String[] all = admin.getEntry(group, attribute).getAttributeValues(attribute);
+      List<String> got = new ArrayList<>();
+      for (String name = ""; !name.endsWith("*"); ) {
+        String range = attribute + ";range=" + got.size() + "-" + (got.size() + 9);
+        var part = admin.getEntry(group, range).getAttributes().iterator().next();
+        assertThat(admin.getEntry(group, range).getAttributes()).containsExactly(part);
+        if (got.isEmpty()) {
+          admin.modify(
+              group,
+              new Modification(ModificationType.DELETE, attribute, Arrays.copyOfRange(all, from, to)));
+        }
+        got.addAll(List.of(part.getValues()));
+        name = part.getName();
+      }
+
+      assertThat(got)
+          .doesNotHaveDuplicates()
+          .contains(admin.getEntry(group, attribute).getAttributeValues(attribute));
+    } finally {
+      admin.delete(group);
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.connection;
 
+import dev.ratchet.ldap.results.RangeMarks;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -57,6 +58,7 @@ final class RequestScheduler implements ClientSession {
   final ClientConnection connection;
   final ServingRun run;
   final PagedSearches pagedSearches = new PagedSearches();
+  private final RangeMarks rangeMarks = new RangeMarks();
   final CatchUpWait catchUp;
   final HeldReplies replies;
 
@@ -106,6 +108,11 @@ final class RequestScheduler implements ClientSession {
   @Override
   public PagedSearches pagedSearches() {
     return pagedSearches;
+  }
+
+  @Override
+  public RangeMarks rangeMarks() {
+    return rangeMarks;
   }
 
   @Override

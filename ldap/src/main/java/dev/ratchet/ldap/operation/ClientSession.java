@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.operation;
 
+import dev.ratchet.ldap.results.RangeMarks;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.ldap.message.LdapReply;
@@ -30,6 +31,8 @@ public interface ClientSession {
   void become(Caller next);
 
   PagedSearches pagedSearches();
+
+  RangeMarks rangeMarks();
 
   void answer(LdapRequest request, LdapReply reply);
 

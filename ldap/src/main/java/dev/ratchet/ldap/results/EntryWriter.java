@@ -18,8 +18,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes what a caller asked for, and may read, of an entry as a SearchResultEntry. */
-public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess access) {
+public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess access, RangeMarks marks) {
   private static final int MAX_QUICK_MEMBERS = 40;
+
+  /** For an answer whose ranges no later one goes on from. */
+  public EntryWriter(Selection selection, boolean typesOnly, ReadAccess access) {
+    this(selection, typesOnly, access, new RangeMarks());
+  }
 
   public void write(Entry entry, BerWriter out) {
     int result = out.begin(Tag.SEARCH_ENTRY);
@@ -88,7 +93,7 @@ public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess acc
   private void writeRanges(Entry entry, Attr attr, List<ValueRange> ranges, BerWriter out) {
     if (access.attribute(entry, attr.type())
         && access.asSeen(entry, attr) instanceof Attribute whole) {
-      ValueRange.cut(whole, ranges, entry.schema()).forEach(part -> write(part, out));
+      marks.cut(entry.id(), whole, ranges, entry.schema()).forEach(part -> write(part, out));
     }
   }
 

@@ -4,7 +4,6 @@ import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Schema;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,36 +48,7 @@ record ValueRange(Attr attr, int first, int last) {
     return joined;
   }
 
-  /**
-   * A part for each of the {@link #joined} ranges in which a value lies. An asterisk tells the
-   * client that it has the last.
-   */
-  static List<Attribute> cut(Attribute whole, List<ValueRange> ranges, Schema schema) {
-    List<Attribute> parts = new ArrayList<>();
-    List<byte[]> values = new ArrayList<>();
-    int[] next = {0};
-    whole.anyValue((bytes, offset, length) -> {
-      int position = next[0]++;
-      ValueRange range = ranges.get(parts.size());
-      if (position > range.last) {
-        parts.add(range.part(Integer.toString(range.last), values, schema));
-        values.clear();
-        if (parts.size() == ranges.size()) {
-          return true;
-        }
-      }
-      if (position >= ranges.get(parts.size()).first) {
-        values.add(Arrays.copyOfRange(bytes, offset, offset + length));
-      }
-      return false;
-    });
-    if (!values.isEmpty()) {
-      parts.add(ranges.get(parts.size()).part("*", values, schema));
-    }
-    return parts;
-  }
-
-  private Attribute part(String end, List<byte[]> values, Schema schema) {
+  Attribute part(String end, List<byte[]> values, Schema schema) {
     return Attribute.of(schema.attr(attr.name() + ";range=" + first + "-" + end), values);
   }
 }

@@ -1,0 +1,125 @@
+package dev.ratchet.ldap.results;
+
+import dev.ratchet.directory.entry.Attribute;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.state.change.Removals;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one connection's ranges ended. A range that starts there goes on after the values that were
+ * sent, wherever those lie now, so that a value which leaves meanwhile makes it skip no other.
+ */
+public final class RangeMarks {
+  private static final int MAX_ATTRIBUTES = 128;
+  private static final int VALUES_KEPT = 32;
+
+  private record Key(long entry, Attr attr) {}
+
+  /**
+   * The end of a range.
+   *
+   * @param next the position that the client will ask for
+   * @param index where that value really lay
+   * @param sent hashes of the last values that were sent
+   */
+  private record Mark(int next, int index, long[] sent) {
+    boolean wasSent(long hash) {
+      return LongStream.of(sent).anyMatch(each -> each == hash);
+    }
+
+    boolean isInPlace(Attribute whole) {
+      int[] at = {0};
+      return whole.anyValue(
+          (bytes, offset, length) ->
+              ++at[0] == index && hash(bytes, offset, length) == sent[sent.length - 1]);
+    }
+
+    /** Where to go on. If all of those values have left, to repeat some is safer than to guess. */
+    int indexIn(Attribute whole) {
+      int[] at = {0};
+      boolean found =
+          whole.anyValue((bytes, offset, length) -> {
+            at[0]++;
+            return wasSent(hash(bytes, offset, length));
+          });
+      return found ? at[0] : 0;
+    }
+  }
+
+  /** The mark that the last range began at stays too, since a request may be made again. */
+  private final SequencedMap<Key, List<Mark>> marks = new LinkedHashMap<>();
+
+  /**
+   * A part for each of the {@link ValueRange#joined} ranges in which a value lies. An asterisk
+   * tells the client that it has the last.
+   */
+  List<Attribute> cut(long entry, Attribute whole, List<ValueRange> ranges, Schema schema) {
+    Key key = new Key(entry, ranges.getFirst().attr());
+    Mark from = markAt(key, ranges.getFirst().first());
+    Mark moved = from != null && !from.isInPlace(whole) ? from : null;
+    int start = moved != null ? moved.indexIn(whole) : from != null ? from.index : 0;
+    List<Attribute> parts = new ArrayList<>();
+    List<byte[]> values = new ArrayList<>();
+    int[] index = {-1};
+    int[] next = {from == null ? 0 : from.next};
+    whole.anyValue((bytes, offset, length) -> {
+      if (++index[0] < start || (moved != null && moved.wasSent(hash(bytes, offset, length)))) {
+        return false;
+      }
+      int position = next[0]++;
+      ValueRange range = ranges.get(parts.size());
+      if (position > range.last()) {
+        parts.add(range.part(Integer.toString(range.last()), values, schema));
+        if (parts.size() == ranges.size()) {
+          keep(key, from, new Mark(position, index[0], lastHashes(from, values)));
+          values.clear();
+          return true;
+        }
+        values.clear();
+      }
+      if (position >= ranges.get(parts.size()).first()) {
+        values.add(Arrays.copyOfRange(bytes, offset, offset + length));
+      }
+      return false;
+    });
+    if (!values.isEmpty()) {
+      parts.add(ranges.get(parts.size()).part("*", values, schema));
+    }
+    return parts;
+  }
+
+  private static long[] lastHashes(@Nullable Mark from, List<byte[]> values) {
+    long[] all =
+        LongStream.concat(
+                from == null ? LongStream.empty() : LongStream.of(from.sent),
+                values.stream().skip(Math.max(0, values.size() - VALUES_KEPT)).mapToLong(Removals::hash))
+            .toArray();
+    return Arrays.copyOfRange(all, Math.max(0, all.length - VALUES_KEPT), all.length);
+  }
+
+  private static long hash(byte[] bytes, int offset, int length) {
+    return Removals.hash(Arrays.copyOfRange(bytes, offset, offset + length));
+  }
+
+  private synchronized @Nullable Mark markAt(Key key, int position) {
+    return marks.getOrDefault(key, List.of()).stream()
+        .filter(mark -> mark.next == position)
+        .findAny()
+        .orElse(null);
+  }
+
+  private synchronized void keep(Key key, @Nullable Mark from, Mark to) {
+    marks.putLast(key, Stream.concat(Stream.ofNullable(from), Stream.of(to)).toList());
+    if (marks.size() > MAX_ATTRIBUTES) {
+      marks.pollFirstEntry();
+    }
+  }
+}
