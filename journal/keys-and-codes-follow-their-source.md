@@ -12,14 +12,28 @@ Conflicts are settled attribute by attribute. A reset that wrote no NT hash ther
 
 It costs one empty, stamped attribute for each kind of key that the schema has, in each account that is reset. The history leaves those edits out, or `undo` would list each of them.
 
+Two more shapes came later. Deleting the older of two passwords wrote no key, and could beat a reset, whose key then stayed. Such a write now restates the keys.
+That makes its author their last writer, so `undo` removes the keys whenever it voids the newest password, whoever wrote them.
+
+A Kerberos key was left alone if the account had no principal at that moment, or Ratchet had no master key. It is now removed. Refusing the reset was the other option, but the thief's LDAP password would then stay too.
+Only a first sign-in keeps it, since that learns a password and changes none. The cost falls on a site that keeps separate Kerberos passwords in its people's entries: a reset now ends both.
+
 ## A key that is sent before its hashed password
 
 Ratchet cannot tell whether an NT hash belongs to a hashed password. Some tools send the key first, and others second, so "key, then password" may be one change or the halves of two.
-Keeping every key that is newer than the last password would let an old password work on wifi after a later reset. Only time tells the two apart, so a key stays if it was written by itself in the minute before.
-It is then written again with the password, and so cannot outlive the next one.
 
-The minute alone was wrong: a tool that sends the key second left the old password on wifi if a reset came within that minute. So a key between two passwords now belongs to the nearer one.
-Gaps of under a second are not compared, since they measure the disk and not the tool. What remains: a hashed reset keeps the old key if it follows it within a second, or sooner than that key followed its own password.
+| Rule | Verdict |
+|---|---|
+| Keep a key that is newer than the last password. | No. After a tool that sends the key second, the old password outlives the next reset. |
+| Keep one that is under a minute old. | Tried. The same, for a minute. |
+| Give a key to the nearer of its two passwords. | Tried. Gaps of under a second measure the disk and not the tool, so a quick reset by someone else still kept the old key. |
+| Keep one that the same connection wrote. | Not enough. A pool's connection that sends password, key, password would keep the old key, even months later. |
+| Pair the halves on each connection. | Taken. |
+
+A key that follows its connection's hashed password belongs to that. Any other waits for that connection's next password, and is then written again with it. A half waits for a minute, which also bounds the memory.
+Whatever is in doubt is removed, which stops wifi until the next change and lets nobody in. So it goes where the two requests reach the writer by different ways: through a read-only server, or when only one is conditional.
+
+What remains: a connection writes a key for the present password with no hashed password before it, and resets that account by a hash within the minute. No server can tell that from a tool that sends the key first.
 
 ## The NT hashes of those who hold a role
 

@@ -6,6 +6,6 @@
 
 **Cause.** A password that came as a hash removed every key.
 
-**Fix.** A key that was written by itself in the minute before stays: see [keys and codes](../keys-and-codes-follow-their-source.md).
+**Fix.** A key that the same connection wrote just before stays: see [keys and codes](../keys-and-codes-follow-their-source.md).
 
-**Test.** `ServiceKeysTest.aHashThatIsSentJustBeforeItsPasswordStaysUntilTheNext`.
+**Test.** `ServiceKeysTest.aHashStaysOnlyWithThePasswordThatItsConnectionSendsNext`.

@@ -1,5 +1,6 @@
 package dev.ratchet.security;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.ratchet.write.fixture.WritableStore.ADMIN;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
@@ -81,18 +82,60 @@ class ServiceKeysTest extends TwoServers {
     assertThat(server.values(BOB, NT)).isEmpty();
   }
 
+  @Test
+  void soDoesTheEndOfARotation() {
+    server.save(
+        policy("ratchetNtHash: TRUE"), modify(BOB, "add: userPassword|userPassword: clientPass"));
+    heal();
+    server.save(set(BOB, "userPassword", "reset"));
+    pass(1000);
+    other.save(modify(BOB, "delete: userPassword|userPassword: pw"));
+    heal();
+    assertThat(server.signsIn(BOB, "clientPass")).isTrue();
+    assertThat(server.values(BOB, NT)).containsExactly(HASH);
+  }
+
   @ParameterizedTest
-  @CsvSource({"600000, 1000, true", "600000, 61000, false", "20, 100, true", "20, 5000, false"})
-  void aHashThatIsSentJustBeforeItsPasswordStaysUntilTheNext(
-      long sincePassword, long gap, boolean stays) {
-    server.save(set(BOB, "userPassword", hash("previous")));
-    pass(sincePassword);
-    server.save(set(BOB, NT, HASH));
-    pass(gap);
-    server.save(set(BOB, "userPassword", hash("clientPass")));
+  @ValueSource(booleans = {false, true})
+  void aResetRemovesKerberosKeysThatItCannotMake(boolean hashed) {
+    server.save(
+        modify(
+            "cn=schema",
+            "add: attributeTypes|attributeTypes: ( 1.2.3.4 NAME 'krbPrincipalKey' EQUALITY octetStringMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.40 )"),
+        modify(BOB, "add: objectClass|objectClass: extensibleObject"),
+        set(BOB, "krbPrincipalKey", "old"));
+    assertThat(server.code(server.signIn(ADMIN), set(BOB, "userPassword", hashed ? hash("new") : "new")))
+        .isZero();
+    assertThat(server.values(BOB, "krbPrincipalKey")).isEmpty();
+  }
+
+  /** One connection sends a key, a hashed or a plain password, or waits. Another may reset. */
+  @ParameterizedTest
+  @CsvSource({
+    "key hashed, true",
+    "plain key hashed, true",
+    "key hashed key hashed, true",
+    "hashed key key hashed, true",
+    "hashed wait key hashed, true",
+    "key hashed hashed, false",
+    "hashed key hashed, false",
+    "key wait hashed, false",
+    "key other, false",
+    "key other hashed, false"
+  })
+  void aHashStaysOnlyWithThePasswordThatItsConnectionSendsNext(String steps, boolean stays) {
+    for (String step : steps.split(" ", -1)) {
+      switch (step) {
+        case "key" -> server.save(set(BOB, NT, HASH));
+        case "hashed" -> server.save(set(BOB, "userPassword", hash("clientPass")));
+        case "plain" -> server.save(set(BOB, "userPassword", "earlier"));
+        case "wait" -> pass(61_000);
+        default ->
+            assertThat(server.code(server.signIn(ADMIN), set(BOB, "userPassword", hash("reset"))))
+                .isZero();
+      }
+    }
     assertThat(server.values(BOB, NT)).isEqualTo(stays ? List.of(HASH) : List.of());
-    server.save(set(BOB, "userPassword", hash("next")));
-    assertThat(server.values(BOB, NT)).isEmpty();
   }
 
   @Test

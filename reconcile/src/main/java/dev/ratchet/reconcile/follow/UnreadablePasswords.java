@@ -1,5 +1,7 @@
 package dev.ratchet.reconcile.follow;
 
+import dev.ratchet.security.signin.ServiceKeys;
+import java.util.stream.Stream;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.schema.Attr;
@@ -53,10 +55,10 @@ final class UnreadablePasswords {
       // A password that goes without this counts as deleted here, and no sign-in would ask again.
       mods.add(new Mod(Mod.Kind.REPLACE, lastSet, copy.values(lastSet)));
     }
-    // Both go even where none shows, since another server may just have stored the old ones.
-    for (Attr secret : List.of(Types.USER_PASSWORD.attr(), schema.attr("sambaNTPassword"))) {
-      mods.add(new Mod(Mod.Kind.REPLACE, secret, List.of()));
-    }
+    // All go even where none shows, since another server may just have stored the old ones.
+    Stream.concat(Stream.of(Types.USER_PASSWORD.attr()), ServiceKeys.ALL.stream().map(schema::attr))
+        .filter(secret -> secret.type().known())
+        .forEach(secret -> mods.add(new Mod(Mod.Kind.REPLACE, secret, List.of())));
     return mods;
   }
 

@@ -1,5 +1,6 @@
 package dev.ratchet.reconcile.undo;
 
+import dev.ratchet.security.signin.ServiceKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.reconcile.plan.SchemaCheck;
@@ -48,6 +49,25 @@ record SecretUndo(Subject subject, List<Mod> mods, List<String> left, List<Strin
       return false;
     }
     return true;
+  }
+
+  /** Whoever has since ended an older password has written the author's keys again. */
+  static void voidKeysWithNewestPassword(Subject subject, List<Mod> mods) {
+    Attr passwords = Types.USER_PASSWORD.attr();
+    List<byte[]> held = subject.stored(passwords);
+    if (!held.isEmpty()
+        && mods.stream()
+            .anyMatch(mod ->
+                mod.attr().equals(passwords)
+                    && mod.values().stream().noneMatch(kept -> Arrays.equals(kept, held.getLast())))) {
+      for (String name : ServiceKeys.ALL) {
+        Attr key = subject.entry().schema().attr(name);
+        if (!usable(subject.stored(key)).isEmpty()
+            && mods.stream().noneMatch(mod -> mod.attr().equals(key))) {
+          mods.add(new Mod(Mod.Kind.REPLACE, key, List.of()));
+        }
+      }
+    }
   }
 
   /** Any other secret lets nobody in once it is gone. */

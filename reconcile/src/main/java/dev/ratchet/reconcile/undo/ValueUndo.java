@@ -106,6 +106,7 @@ final class ValueUndo {
     ends = new EndUndo(subject, directory, nowMillis);
     subject.past().attributes().forEach((name, past) -> plan(directory.schema().attr(name), past));
     keepIdleStart();
+    SecretUndo.voidKeysWithNewestPassword(subject, mods);
     dropWhatWouldBeRefused();
   }
 

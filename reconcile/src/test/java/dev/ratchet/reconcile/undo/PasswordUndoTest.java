@@ -41,6 +41,17 @@ class PasswordUndoTest extends UndoFixture {
   }
 
   @Test
+  void itsKeyGoesEvenIfSomeoneHasSinceEndedAnOlderPassword() {
+    as(admin, modify(ANN, "add: userPassword|userPassword: second-secret|-|add: sambaNTPassword|sambaNTPassword: 00"));
+    as(job, password("add", "stolen-one"));
+    as(admin, password("delete", "pw"));
+    assertThat(east.values(ANN, "sambaNTPassword")).hasSize(1);
+    undo();
+    assertThat(signsIn(ANN, "stolen-one")).isFalse();
+    assertThat(east.values(ANN, "sambaNTPassword")).isEmpty();
+  }
+
+  @Test
   void passwordsFromASiteThatNeverSawTheJobsStay() {
     exchange();
     as(job, password("replace", "stolen-one"));

@@ -168,7 +168,7 @@ public final class PasswordWrites {
             return new ParsedWrite.Modify(update.dn(), mods);
           }
           mods.addAll(bookkeeping.forAdd(mods));
-          mods.addAll(keys.mods(account, bookkeeping.now(), bookkeeping.sentAt()));
+          mods.addAll(keys.mods(account, bookkeeping.now(), _ -> false));
           return new ParsedWrite.Add(update.dn(), mods);
         });
   }

@@ -67,13 +67,13 @@ public final class WriteAccess implements WriteGuard {
   private final ReadAccess reading;
   private final Grants grants;
   private final InstantSource clock;
+  private final KeyEdits keys;
   private volatile boolean copies;
   private volatile boolean setsUsedPassword;
   private volatile List<Mod> amended = List.of();
   private volatile LockVersion lockVersion = LockVersion.NONE;
   private volatile @Nullable Entry checkedAgainst;
   private volatile @Nullable PasswordBookkeeping bookkeeping;
-  private volatile ServiceKeys keys = ServiceKeys.NONE;
 
   public WriteAccess(
       ParsedWrite update,
@@ -86,6 +86,7 @@ public final class WriteAccess implements WriteGuard {
     this.caller = reading.rights().caller();
     this.update = update;
     this.clock = clock;
+    this.keys = new KeyEdits(caller);
     this.directory = directory;
     this.configuration = configuration;
     this.callers = callers;
@@ -328,17 +329,14 @@ public final class WriteAccess implements WriteGuard {
     if (passwords != null && bookkeeping instanceof PasswordBookkeeping records) {
       all = new ArrayList<>(mods);
       all.addAll(records.forModify(current, mods, passwords));
-      if (!passwords.keepsNewest(current)) {
-        all.addAll(
-            keys.mods(
-                new ServiceKeys.Written(current, mods, directory.schema(), configuration),
-                records.now(),
-                records.sentAt()));
-      }
+      var written = new ServiceKeys.Written(current, mods, directory.schema(), configuration);
+      all.addAll(keys.beside(passwords, written, records));
       byte[] lock = Account.lock(current);
       if (renews && !editsLock && !Bars.isPermanent(lock) && (lock != null || !records.self())) {
         all.add(LockEdits.lift());
       }
+    } else if (!copies) {
+      keys.noteKeys(current, mods, clock.millis());
     }
     amended = LockEdits.complete(current, all, configuration);
     lockVersion = LockVersion.of(current, amended, clock.millis());
@@ -418,7 +416,7 @@ public final class WriteAccess implements WriteGuard {
   }
 
   void keep(ServiceKeys derived) {
-    keys = derived;
+    keys.keep(derived);
   }
 
   @Override

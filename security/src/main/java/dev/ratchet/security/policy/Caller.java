@@ -44,6 +44,7 @@ public final class Caller {
   private volatile @Nullable CompletableFuture<Proof> expectedTicket;
   private volatile @Nullable ClientCertificate certificate;
   private volatile @Nullable Caller proxy;
+  private @Nullable SentKeys sentKeys;
 
   public Caller(
       long id,
@@ -244,6 +245,14 @@ public final class Caller {
                             || Arrays.equals(old, Account.newestProof(account))),
                 stored.stream())
             .toList();
+  }
+
+  /** A copy on another server starts with none. */
+  public synchronized SentKeys sentKeys() {
+    if (sentKeys == null) {
+      sentKeys = proxy instanceof Caller sender ? sender.sentKeys() : new SentKeys();
+    }
+    return sentKeys;
   }
 
   /** The account's at sign-in. */

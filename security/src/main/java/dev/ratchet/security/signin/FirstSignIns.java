@@ -184,7 +184,8 @@ final class FirstSignIns {
             ServiceKeys.derive(password, written, pool, turn),
             (hash, keys) -> {
               long now = replica.timeMillis();
-              List<Mod> mods = keys.mods(written, now, now);
+              // The password is learned and not changed, so Kerberos keys from there still hold.
+              List<Mod> mods = keys.mods(written, now, ServiceKeys.PRINCIPAL_KEY::equals);
               mods.add(new Mod(Mod.Kind.REPLACE, Types.USER_PASSWORD.attr(), List.of(hash)));
               return mods;
             })

@@ -5,29 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.entry.PasswordDate;
-import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Times;
-import dev.ratchet.schema.Types;
 import dev.ratchet.security.hashing.HashTurn;
 import dev.ratchet.security.hashing.PasswordPool;
 import dev.ratchet.security.password.KerberosRealm;
-import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.GeneralSetting;
-import dev.ratchet.state.AttributeState;
 import dev.ratchet.write.request.Mod;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.apache.kerby.kerberos.kerb.crypto.util.Md4;
 import org.jspecify.annotations.Nullable;
 
@@ -41,17 +35,14 @@ import org.jspecify.annotations.Nullable;
 public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
   public static final ServiceKeys NONE = new ServiceKeys(List.of(), List.of());
 
-  private static final String PRINCIPAL_KEY = "krbPrincipalKey";
+  static final String PRINCIPAL_KEY = "krbPrincipalKey";
 
   private static final String NT_HASH = "sambaNTPassword";
   private static final String IPA_NT_HASH = "ipaNTHash";
   private static final String LM_HASH = "sambaLMPassword";
 
-  /** How long before a hashed password a tool may send that password's key. */
-  private static final long MOST_AHEAD_MILLIS = Duration.ofMinutes(1).toMillis();
-
-  /** A shorter gap tells of how long a write took, and not of which password a key belongs to. */
-  private static final long TOGETHER_MILLIS = 1000;
+  /** The attributes that every write of passwords writes too. */
+  public static final List<String> ALL = List.of(NT_HASH, IPA_NT_HASH, LM_HASH, PRINCIPAL_KEY);
 
   public static CompletableFuture<ServiceKeys> derive(
       byte[] password, Written account, PasswordPool pool, HashTurn turn) {
@@ -69,8 +60,10 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
   /**
    * Replaces each key that the account has or should have. One that cannot be made is removed. So
    * is one that it lacks, which a reset on another server may be giving it.
+   *
+   * @param belongs whether the key that an attribute holds is known to be of the newest password
    */
-  public List<Mod> mods(Written account, long now, long sentAt) {
+  public List<Mod> mods(Written account, long now, Predicate<String> belongs) {
     Map<String, List<byte[]>> keys = new LinkedHashMap<>();
     HexFormat hex = HexFormat.of().withUpperCase();
     keys.put(
@@ -81,18 +74,15 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
             : List.of());
     keys.put(IPA_NT_HASH, account.held(IPA_NT_HASH).isEmpty() ? List.of() : ntHash);
     keys.put(LM_HASH, List.of());
+    keys.put(PRINCIPAL_KEY, kerberosKeys);
     List<Mod> mods = new ArrayList<>();
-    if (account.realm() instanceof KerberosRealm realm) {
-      if (account.principalIn(realm) != null) {
-        keys.put(PRINCIPAL_KEY, kerberosKeys);
-        account.replace("krbLastPwdChange", List.of(Times.text(now).getBytes(UTF_8)), mods);
-        account.replaceIfHeld("krbPasswordExpiration", List.of(), mods);
-      } else if (account.held(PRINCIPAL_KEY).isEmpty()) {
-        keys.put(PRINCIPAL_KEY, List.of());
-      }
+    if (account.realm() instanceof KerberosRealm realm && account.principalIn(realm) != null) {
+      account.replace("krbLastPwdChange", List.of(Times.text(now).getBytes(UTF_8)), mods);
+      account.replaceIfHeld("krbPasswordExpiration", List.of(), mods);
     }
     keys.forEach((attribute, values) -> {
-      if (ntHash.isEmpty() && account.hasSentAhead(attribute, sentAt)) {
+      boolean made = !(attribute.equals(PRINCIPAL_KEY) ? kerberosKeys : ntHash).isEmpty();
+      if (!made && belongs.test(attribute)) {
         account.replace(attribute, account.held(attribute), mods);
       } else if (account.current != null || !values.isEmpty()) {
         account.replace(attribute, values, mods);
@@ -101,10 +91,24 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
     return mods;
   }
 
-  /** Whether every new password writes the attribute too. */
+  /**
+   * For a write that keeps the newest password. It may beat a reset on another server, whose keys
+   * must then go too.
+   */
+  public static List<Mod> restated(Written account) {
+    List<Mod> mods = new ArrayList<>();
+    ALL.forEach(attribute -> account.replace(attribute, account.held(attribute), mods));
+    return mods;
+  }
+
+  /** Whether it is one of {@link #ALL}. */
   public static boolean follows(AttributeType type) {
-    return Stream.of(NT_HASH, IPA_NT_HASH, LM_HASH, PRINCIPAL_KEY)
-        .anyMatch(type.name()::equalsIgnoreCase);
+    for (String attribute : ALL) {
+      if (attribute.equalsIgnoreCase(type.name())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -116,35 +120,6 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
       @Nullable Entry current, List<Mod> given, Schema schema, Configuration configuration) {
     List<byte[]> held(String attribute) {
       return current == null ? List.of() : current.values(schema.attr(attribute));
-    }
-
-    /**
-     * Whether the key was written by itself just before the password that is being set. Tools send
-     * the two in either order, so a key between two passwords belongs to the nearer one.
-     */
-    boolean hasSentAhead(String attribute, long now) {
-      return current != null
-          && !held(attribute).isEmpty()
-          && current.state().attribute(schema.attr(attribute).name())
-              instanceof AttributeState.Whole key
-          && cameAfterPassword(key.stamp(), current)
-          && now - key.stamp().timeMillis()
-              < Math.clamp(
-                  (now - PasswordDate.millisOf(current)) / 2, TOGETHER_MILLIS, MOST_AHEAD_MILLIS)
-          && given.stream()
-              .filter(mod -> mod.attr().type().equals(Types.USER_PASSWORD))
-              .reduce((_, last) -> last)
-              .filter(last -> last.kind() != Mod.Kind.DELETE && !last.values().isEmpty())
-              .isPresent();
-    }
-
-    /** The writes of a pipeline may all have the version of their arrival. */
-    private static boolean cameAfterPassword(Stamp key, Entry account) {
-      return key.version() > Account.passwordVersion(account)
-          || (account.state().attribute(Types.USER_PASSWORD.name())
-                  instanceof AttributeState.Whole password
-              && key.origin().equals(password.stamp().origin())
-              && key.originUsn() > password.stamp().originUsn());
     }
 
     @Nullable KerberosRealm realm() {
