@@ -1,5 +1,6 @@
 package dev.ratchet.reconcile.follow;
 
+import dev.ratchet.security.policy.Account;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -160,7 +161,21 @@ final class MirroredEntry {
     save(copy.addition(deleted.original(given)), parent, "added");
     if (directory.get(copy.uuid) instanceof Entry added) {
       referrers.addAll(referrersOf(added));
+      if (mayLackPassword(added, handling)) {
+        throw passwordUnseen();
+      }
     }
+  }
+
+  /** Nobody misses the password of a unit or a group. */
+  private static boolean mayLackPassword(Entry entry, Handling handling) {
+    return handling.passwordUnseen() && Account.isOne(entry);
+  }
+
+  private static LDAPException passwordUnseen() {
+    return new LDAPException(
+        ResultCode.INSUFFICIENT_ACCESS_RIGHTS,
+        "the old server does not show this account whether it has a userPassword");
   }
 
   /** The entry that has the parent's name here may be another one. */
@@ -199,10 +214,9 @@ final class MirroredEntry {
             handling.rechecked() ? SignInRecords.spare(mods, now) : mods, copy, now);
     if (handling.passwordUnseen() && now.has(Types.USER_PASSWORD.attr())) {
       mods = UnreadablePasswords.withoutPassword(mods);
-      refusals.add(
-          new LDAPException(
-              ResultCode.INSUFFICIENT_ACCESS_RIGHTS,
-              "the old server does not show this account whether it has a userPassword"));
+    }
+    if (mayLackPassword(now, handling)) {
+      refusals.add(passwordUnseen());
     }
     if (!mods.isEmpty()) {
       refusals.addAll(modify(now, mods));

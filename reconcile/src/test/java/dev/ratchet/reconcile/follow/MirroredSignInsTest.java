@@ -1,5 +1,9 @@
 package dev.ratchet.reconcile.follow;
 
+import dev.ratchet.reconcile.api.Undo.CopiedValues;
+import java.util.UUID;
+import java.util.Map;
+import java.util.List;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -84,6 +88,32 @@ class MirroredSignInsTest extends MirroredStore {
 
     assertThat(send(copy)).isEmpty();
     assertThat(store.values(ANN, "userPassword")).isEmpty();
+  }
+
+  @Test
+  void aNewAccountWhosePasswordIsHiddenIsListedEachTime() {
+    EntryCopy account = newEntry("uid=dee,o=h", "inetOrgPerson");
+    assertThat(send(account, false, true)).contains("userPassword");
+    assertThat(store.values(account.dn(), "sn")).hasSize(1);
+    assertThat(send(account, false, true)).contains("userPassword");
+    assertThat(send(account)).isEmpty();
+
+    assertThat(send(newEntry("cn=printer,o=h", "device"), false, true)).isEmpty();
+  }
+
+  private static EntryCopy newEntry(String dn, String objectClass) {
+    String[] rdn = dn.split("[=,]", -1);
+    Map<String, String> values =
+        objectClass.equals("device")
+            ? Map.of("objectClass", objectClass, rdn[0], rdn[1])
+            : Map.of("objectClass", objectClass, rdn[0], rdn[1], "cn", "Dee", "sn", "Dee");
+    return new EntryCopy(
+        UUID.randomUUID().toString(),
+        dn,
+        "",
+        values.entrySet().stream()
+            .map(each -> CopiedValues.of(each.getKey(), List.of(each.getValue().getBytes(UTF_8))))
+            .toList());
   }
 
   @Test
