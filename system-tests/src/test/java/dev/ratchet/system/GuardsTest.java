@@ -151,6 +151,25 @@ class GuardsTest {
   }
 
   @Test
+  void aForkIsRefusedWhileTheCloneHasTheRealCredentials() throws IOException {
+    Path backup = scratch.resolve("backup");
+    cluster.ratchet("backup", backup).ok();
+    ratchet("restore", backup, "--data", scratch.resolve("data")).ok();
+    Path config =
+        Files.writeString(
+            scratch.resolve("ratchet.conf"),
+            "data = data\naddress = 127.0.0.1:1\ncredentials = credentials\n");
+    Object[] fork = {"fork", "--config", config, "--credentials", scratch.resolve("test")};
+
+    for (String suffix : List.of("", "-authority")) {
+      Programs.run("cp", "-r", cluster.lab().credentials() + suffix, scratch).ok();
+      ratchet(fork).failsWith("control the real cluster");
+      Disks.delete(scratch.resolve("credentials" + suffix));
+    }
+    ratchet(fork).ok();
+  }
+
+  @Test
   void aForkThatWasCutShortCanBeRunAgain() throws IOException {
     Path backup = scratch.resolve("backup");
     Path data = scratch.resolve("data");

@@ -53,7 +53,7 @@ public final class ForkCommand implements Callable<Integer> {
         %s is now a separate directory, which only the credentials in %s open.
         Point credentials, tls-certificate and tls-key there, and list only test servers as peers.
         Its own certificate authority is in %s.
-        Delete the old credentials and authority from this machine: they still administer the original.
+        Keep no copy of the old credentials or their authority on this machine: they administer the original.
         Then start this server, and a second one with the new credentials and an empty data directory.
         """,
         copy, credentials, authority);
@@ -67,6 +67,7 @@ public final class ForkCommand implements Callable<Integer> {
               + config
               + " first, or the tests would appear in the real audit log");
     }
+    Fork.requireOldCredentialsGone(own.credentials(), config);
     return own.data();
   }
 }

@@ -64,6 +64,22 @@ public record Fork(Path data, Path credentials, List<String> hostNames) {
     return authority;
   }
 
+  /**
+   * Whoever tests on the clone could administer the real cluster with them. They are not deleted
+   * here, since this may be the authority's only copy. Credentials outside the folder of the
+   * configuration may serve other servers of this machine, as in a lab.
+   */
+  public static void requireOldCredentialsGone(Path old, Path config) {
+    Path authority = Credentials.defaultAuthority(old);
+    Path folder = config.toAbsolutePath().normalize().getParent();
+    if (old.toAbsolutePath().normalize().startsWith(folder)
+        && (Credentials.exist(old) || Credentials.hasAuthority(authority))) {
+      throw new ConfigException(
+          "empty %s and %s first, since they control the real cluster; keep them elsewhere if this is their only copy"
+              .formatted(old, authority));
+    }
+  }
+
   private void unsetCollector(FileDisk disk) throws IOException {
     ClusterSettings.forgetCopy(data);
     Path scratch = Files.createDirectories(data.resolve("fork-scratch"));
