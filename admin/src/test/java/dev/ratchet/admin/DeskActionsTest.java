@@ -1,6 +1,5 @@
 package dev.ratchet.admin;
 
-import dev.ratchet.write.request.ParsedWrite;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.NURSES;
@@ -23,6 +22,7 @@ import dev.ratchet.security.Security;
 import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.write.fixture.TwoStores;
+import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.Requester;
 import dev.ratchet.write.request.WriteOptions;
 import java.util.List;

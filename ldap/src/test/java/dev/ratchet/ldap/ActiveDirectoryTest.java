@@ -1,9 +1,5 @@
 package dev.ratchet.ldap;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import static dev.ratchet.ldap.Clinic.BASE;
 import static dev.ratchet.ldap.Clinic.EVERYONE;
 import static dev.ratchet.ldap.Clinic.user;
@@ -29,10 +25,14 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Times;
 import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a client that was written for Active Directory sends, and what it expects back. */
 class ActiveDirectoryTest extends OneClinic {
@@ -235,7 +235,14 @@ class ActiveDirectoryTest extends OneClinic {
 
   /** After the first range, the values from one position up to another leave. */
   @ParameterizedTest
-  @CsvSource({"member,0,1", "member,9,10", "member,5,12", "member,0,10", "seeAlso,0,1", "seeAlso,9,11"})
+  @CsvSource({
+    "member,0,1",
+    "member,9,10",
+    "member,5,12",
+    "member,0,10",
+    "seeAlso,0,1",
+    "seeAlso,9,11"
+  })
   void rangesMissNobodyWhoStays(String attribute, int from, int to) throws Exception {
     String group = "cn=ranged," + BASE;
     Entry added = new Entry("dn: " + group, "objectClass: groupOfNames", "member: " + user(1));
@@ -251,7 +258,8 @@ class ActiveDirectoryTest extends OneClinic {
         if (got.isEmpty()) {
           admin.modify(
               group,
-              new Modification(ModificationType.DELETE, attribute, Arrays.copyOfRange(all, from, to)));
+              new Modification(
+                  ModificationType.DELETE, attribute, Arrays.copyOfRange(all, from, to)));
         }
         got.addAll(List.of(part.getValues()));
         name = part.getName();

@@ -42,7 +42,8 @@ class DomainEntriesTest extends OneClinic {
       String[] pair = types.split(" ", -1);
       admin.modify(group, new Modification(ModificationType.REPLACE, "groupType", pair[0]));
 
-      assertThat(admin.getEntry(group).getAttributeValues("sAMAccountType")).containsExactly(pair[1]);
+      assertThat(admin.getEntry(group).getAttributeValues("sAMAccountType"))
+          .containsExactly(pair[1]);
       assertThat(find("(sAMAccountType=" + pair[1] + ")")).contains(group);
       assertThat(find("(sAMAccountType=268435456)")).doesNotContain(group);
     }

@@ -32,6 +32,7 @@ class HiddenMembershipTest extends OneClinic {
   private static final String FIRM = "cn=firm," + CASES;
   private static final String UNIQUE = "cn=unique," + CASES;
   private static final String OUTER = "cn=outer," + BASE;
+  private static final String VEILED = "cn=veiled," + BASE;
   private static final String CHAIN = ":1.2.840.113556.1.4.1941:";
 
   @AutoClose static LDAPConnection stranger;
@@ -53,6 +54,8 @@ class HiddenMembershipTest extends OneClinic {
     rule("cases", CASES, "member", "member: " + user(5));
     rule("firm", FIRM, "member", "ratchetAudience: nobody-else");
     rule("own", user(4), "memberOf", "ratchetAudience: self");
+    admin.add("dn: " + VEILED, "objectClass: groupOfNames", "member: " + user(7));
+    admin.add("dn: cn=veil,cn=config", "objectClass: ratchetReadRule", "ratchetScope: " + VEILED);
     stranger = clinic.as(2);
   }
 
@@ -129,6 +132,44 @@ class HiddenMembershipTest extends OneClinic {
   void inAChainThroughIt() throws Exception {
     assertThat(found(stranger, "(memberOf" + CHAIN + "=" + OUTER + ")"))
         .containsExactlyInAnyOrder(STORED, DYNAMIC);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {STORED, DYNAMIC, VEILED})
+  void aNegatedChainAdmitsNobodyIfItMayPassThroughIt(String inner) throws Exception {
+    String middle = "cn=middle," + BASE;
+    String barred = "cn=barred," + BASE;
+    admin.add("dn: " + middle, "objectClass: groupOfNames", "member: " + inner);
+    admin.add(
+        "dn: " + barred, "objectClass: groupOfNames", "member: " + middle, "member: " + user(3));
+    try {
+      String sid = admin.getEntry(barred, "objectSid").getAttributeValue("objectSid");
+      String chain = "(memberOf" + CHAIN + "=" + barred + ")";
+      for (String term :
+          List.of(
+              chain,
+              "(tokenGroups=" + sid + ")",
+              "(|(tokenGroups=" + sid + ")" + "(tokenGroups=S-1-5-9)".repeat(9) + ")")) {
+        assertThat(found(admin, "(!" + term + ")")).contains(user(2));
+        assertThat(found(stranger, "(!" + term + ")")).isEmpty();
+        assertThat(found(stranger, term)).contains(user(3)).doesNotContain(user(1));
+        assertThat(found(stranger, "(!(!" + term + "))")).contains(user(3));
+      }
+      assertThat(found(stranger, "(!(member" + CHAIN + "=" + user(1) + "))"))
+          .contains(user(2))
+          .doesNotContain(barred, middle);
+      refused(
+          ResultCode.INSUFFICIENT_ACCESS_RIGHTS,
+          () -> stranger.compare(user(1), "tokenGroups", sid));
+
+      admin.delete(middle);
+      assertThat(found(stranger, "(!" + chain + ")")).contains(user(1)).doesNotContain(user(3));
+    } finally {
+      admin.delete(barred);
+      if (admin.getEntry(middle) != null) {
+        admin.delete(middle);
+      }
+    }
   }
 
   @Test

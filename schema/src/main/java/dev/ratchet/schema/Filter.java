@@ -96,7 +96,7 @@ public sealed interface Filter {
   record Not(Filter term) implements Filter {
     @Override
     public Truth test(FilterTarget entry, Predicate<AttributeType> readable) {
-      return term.test(entry, readable).negate();
+      return term.test(entry.negated(), readable).negate();
     }
   }
 

@@ -24,6 +24,11 @@ public interface FilterTarget {
     return false;
   }
 
+  /** The entry as a term sees it that has one more NOT around it, and so gains by being false. */
+  default FilterTarget negated() {
+    return this;
+  }
+
   /** Whether following {@code attr} from this entry, any number of times, reaches the name. */
   default boolean inChain(Attr attr, Dn dn) {
     return hasValue(Filter.Equal.of(attr, dn));

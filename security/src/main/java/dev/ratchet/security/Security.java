@@ -67,6 +67,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -318,7 +319,7 @@ public final class Security implements AutoCloseable {
   /**
    * Password Modify (RFC 3062).
    *
-   * @param user a DN, with or without "dn:"; null or empty for the caller
+   * @param user a DN, with or without "dn:", or a name as in a bind; null or empty for the caller
    * @param fresh null to have the server choose one
    */
   public CompletableFuture<PasswordResult> changePassword(
@@ -330,6 +331,28 @@ public final class Security implements AutoCloseable {
     Entry self = directory.get(caller.id());
     String own = self == null ? caller.dn() : self.dn().toString();
     String name = user == null || user.isEmpty() ? own : AccountName.withoutDnPrefix(user);
+    WriteOptions options = WriteOptions.NONE.forRequester(requester);
+    if (Dn.parseOrNull(name) == null
+        && AccountName.parse(name, directory.base()) instanceof AccountName other) {
+      try {
+        requireSignedIn(caller);
+        Entry account = readAccess(caller).account(other);
+        name = account.dn().toString();
+        options = options.unlessRenamed(Map.of(account.id(), account.dn()));
+      } catch (LDAPException e) {
+        return CompletableFuture.completedFuture(
+            new PasswordResult(audit.recordWrite("password", caller, name, refused(e), ""), null));
+      }
+    }
+    return changePasswordOf(name, caller, old, fresh, options);
+  }
+
+  private CompletableFuture<PasswordResult> changePasswordOf(
+      String name,
+      Caller caller,
+      byte @Nullable [] old,
+      byte @Nullable [] fresh,
+      WriteOptions options) {
     byte[] password = fresh != null ? fresh : choosePassword(name);
     Attr attr = Types.USER_PASSWORD.attr();
     List<Mod> mods = new ArrayList<>();
@@ -339,12 +362,7 @@ public final class Security implements AutoCloseable {
     mods.add(new Mod(Mod.Kind.REPLACE, attr, List.of(password)));
     CompletableFuture<WriteResult> result;
     try {
-      result =
-          submit(
-              caller,
-              new ParsedWrite.Modify(Dn.parse(name), mods),
-              WriteOptions.NONE.forRequester(requester),
-              true);
+      result = submit(caller, new ParsedWrite.Modify(Dn.parse(name), mods), options, true);
     } catch (LDAPException e) {
       result = CompletableFuture.completedFuture(refused(e));
     }
@@ -476,9 +494,7 @@ public final class Security implements AutoCloseable {
   private CompletableFuture<WriteResult> checkAndWrite(
       Caller caller, ParsedWrite update, WriteOptions options, boolean clearText)
       throws LDAPException {
-    if (caller.isAnonymous()) {
-      throw Refusal.of(ResultCode.STRONG_AUTH_REQUIRED, "modifications require authentication");
-    }
+    requireSignedIn(caller);
     ReadAccess reading = readAccess(caller);
     if (reading.rights().standing() == Standing.MUST_CHANGE_PASSWORD
         && !PasswordWrites.mayRenew(update)) {
@@ -506,6 +522,12 @@ public final class Security implements AutoCloseable {
                 .thenCompose(safe -> writer.write(safe, options, access))
                 .exceptionally(this::refused);
     return result.thenApply(answer -> withoutHidden(answer, reading));
+  }
+
+  private static void requireSignedIn(Caller caller) throws Refusal {
+    if (caller.isAnonymous()) {
+      throw Refusal.of(ResultCode.STRONG_AUTH_REQUIRED, "modifications require authentication");
+    }
   }
 
   /** Throws for what can be refused at once. */

@@ -221,7 +221,9 @@ class AccessTest {
     server.save(rule + "|ratchetRole: reader");
     assertThat(server.code(modify("cn=app,cn=config", "add: ratchetScope|" + scope))).isEqualTo(19);
     server.save(
-        modify("cn=app,cn=config", "replace: ratchetRole|ratchetRole: proxy|-|add: ratchetScope|" + scope));
+        modify(
+            "cn=app,cn=config",
+            "replace: ratchetRole|ratchetRole: proxy|-|add: ratchetScope|" + scope));
     assertThat(server.code(modify("cn=app,cn=config", "replace: ratchetRole|ratchetRole: reader")))
         .isEqualTo(19);
   }

@@ -1,6 +1,5 @@
 package dev.ratchet.security;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.ratchet.write.fixture.WritableStore.ADMIN;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
@@ -15,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One password and one disable hold for the services that read keys from the directory. */
 class ServiceKeysTest extends TwoServers {
@@ -104,7 +104,9 @@ class ServiceKeysTest extends TwoServers {
             "add: attributeTypes|attributeTypes: ( 1.2.3.4 NAME 'krbPrincipalKey' EQUALITY octetStringMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.40 )"),
         modify(BOB, "add: objectClass|objectClass: extensibleObject"),
         set(BOB, "krbPrincipalKey", "old"));
-    assertThat(server.code(server.signIn(ADMIN), set(BOB, "userPassword", hashed ? hash("new") : "new")))
+    assertThat(
+            server.code(
+                server.signIn(ADMIN), set(BOB, "userPassword", hashed ? hash("new") : "new")))
         .isZero();
     assertThat(server.values(BOB, "krbPrincipalKey")).isEmpty();
   }

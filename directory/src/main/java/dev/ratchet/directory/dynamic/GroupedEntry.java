@@ -37,6 +37,11 @@ record GroupedEntry(Entry entry, FilterTarget stored, Memberships memberships)
   }
 
   @Override
+  public FilterTarget negated() {
+    return new GroupedEntry(entry, stored.negated(), memberships);
+  }
+
+  @Override
   public boolean hasValue(Filter.Equal term) {
     if (memberships.isDateOfGroup(entry, term.attr())) {
       return anyValue(term.attr(), term);

@@ -107,6 +107,11 @@ public record Memberships(DynamicGroups groups, Reader reader, LatestChange late
         : List.of();
   }
 
+  /** The dynamic groups, whichever of them the reader sees. */
+  public Stream<Entry> allGroups() {
+    return groups.all().stream().flatMap(group -> Stream.ofNullable(directory().get(group.id())));
+  }
+
   /** Read from the entry itself, so that a read of another entry does not depend on any group. */
   @Nullable DynamicGroup asGroup(Entry entry) {
     return groups.isEmpty() || !entry.hasUrls()

@@ -298,6 +298,16 @@ public final class Members {
     return found.sorted();
   }
 
+  /** Candidates for the groups with stored members that a group holds at any depth, and itself. */
+  public Set<Long> nestedGroups(long group) {
+    Deque<Long> unread = new ArrayDeque<>(List.of(group));
+    Set<Long> met = new HashSet<>(unread);
+    while (unread.poll() instanceof Long next) {
+      var _ = addMembers(candidates(next), new Ids(), Integer.MAX_VALUE, met, unread);
+    }
+    return met;
+  }
+
   private boolean isGroup(long id) {
     return store.row(id) instanceof Row row && row.isGroup();
   }

@@ -1,18 +1,18 @@
 package dev.ratchet.interop.foreign;
 
-import java.util.Objects;
-import java.util.Collections;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.interop.ldif.LdifRecord.Field;
 import dev.ratchet.schema.BinaryIds;
 import dev.ratchet.schema.Dn;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;

@@ -1,12 +1,12 @@
 package dev.ratchet.interop.foreign;
 
-import dev.ratchet.interop.ldif.RangedValues;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.interop.ldif.LdifException;
 import dev.ratchet.interop.ldif.LdifRecord;
 import dev.ratchet.interop.ldif.LdifRecord.Field;
+import dev.ratchet.interop.ldif.RangedValues;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.MatchingRule;
 import java.nio.ByteBuffer;

@@ -1,8 +1,5 @@
 package dev.ratchet.interop.importing;
 
-import java.util.function.UnaryOperator;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.ratchet.interop.importing.Imports.BASE;
 import static dev.ratchet.interop.importing.Imports.entries;
 import static dev.ratchet.interop.importing.Imports.entry;
@@ -12,11 +9,14 @@ import dev.ratchet.interop.importing.ImportSettings.Strictness;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the old server computed, enforced or told apart. */
 class CarriedOverTest {
@@ -129,7 +129,11 @@ class CarriedOverTest {
             "cn=named" + user + up.apply("cn=services,dc=x"),
             "cn=plain" + user + "||" + Imports.devices(10_000),
             "cn=inner" + group + up.apply("cn=services,dc=x") + down.apply("cn=nested,dc=x"),
-            "cn=services" + group + "|objectSid: S-1-5-21-1-2-3-1105" + down.apply("cn=inner,dc=x") + down.apply("cn=named,dc=x"));
+            "cn=services"
+                + group
+                + "|objectSid: S-1-5-21-1-2-3-1105"
+                + down.apply("cn=inner,dc=x")
+                + down.apply("cn=named,dc=x"));
 
     assertThat(policyFrom(ldif, "cn=lasting"))
         .contains("pwdMaxAge: 0")

@@ -1,6 +1,5 @@
 package dev.ratchet.ldap.connection;
 
-import dev.ratchet.ldap.results.RangeMarks;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -20,6 +19,7 @@ import dev.ratchet.ldap.operation.KerberosBinds;
 import dev.ratchet.ldap.operation.Search;
 import dev.ratchet.ldap.operation.Update;
 import dev.ratchet.ldap.results.PagedSearches;
+import dev.ratchet.ldap.results.RangeMarks;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.serving.SlowRequests;
 import dev.ratchet.ldap.tls.Protection;

@@ -1,11 +1,11 @@
 package dev.ratchet.ldap.operation;
 
-import dev.ratchet.ldap.results.RangeMarks;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.results.PagedSearches;
+import dev.ratchet.ldap.results.RangeMarks;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.tls.Protection;
 import dev.ratchet.security.policy.Caller;

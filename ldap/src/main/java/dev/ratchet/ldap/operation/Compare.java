@@ -82,13 +82,20 @@ public final class Compare {
       FilterTarget target,
       Predicate<AttributeType> readable) {
     if (!readable.test(attr.type()) || target.withholds(equal)) {
-      return new LdapReply(ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "no right to read " + attr);
+      return noRight(attr);
     }
     if (equal.matches(target, readable)) {
       return new LdapReply(ResultCode.COMPARE_TRUE, "");
     }
+    if (target.negated().withholds(equal)) {
+      return noRight(attr);
+    }
     boolean has = present.matches(target, readable);
     return new LdapReply(has ? ResultCode.COMPARE_FALSE : ResultCode.NO_SUCH_ATTRIBUTE, "");
+  }
+
+  private static LdapReply noRight(Attr attr) {
+    return new LdapReply(ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "no right to read " + attr);
   }
 
   private static void checkComparable(Attr attr, byte[] value, Filter equal) throws LDAPException {

@@ -305,7 +305,11 @@ public final class Search {
       if (writer == null) {
         Schema schema = run.directory.schema();
         writer =
-            new EntryWriter(Selection.of(query.attributes(), schema), query.typesOnly(), access, session.rangeMarks());
+            new EntryWriter(
+                Selection.of(query.attributes(), schema),
+                query.typesOnly(),
+                access,
+                session.rangeMarks());
         if (matches == null) {
           var filter = readFilter(schema);
           if (compiledBytes > ClientMemory.SMALL_BYTES) {

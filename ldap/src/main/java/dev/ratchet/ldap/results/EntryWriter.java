@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes what a caller asked for, and may read, of an entry as a SearchResultEntry. */
-public record EntryWriter(Selection selection, boolean typesOnly, ReadAccess access, RangeMarks marks) {
+public record EntryWriter(
+    Selection selection, boolean typesOnly, ReadAccess access, RangeMarks marks) {
   private static final int MAX_QUICK_MEMBERS = 40;
 
   /** For an answer whose ranges no later one goes on from. */

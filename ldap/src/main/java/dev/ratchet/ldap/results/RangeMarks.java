@@ -37,9 +37,8 @@ public final class RangeMarks {
 
     boolean isInPlace(Attribute whole) {
       int[] at = {0};
-      return whole.anyValue(
-          (bytes, offset, length) ->
-              ++at[0] == index && hash(bytes, offset, length) == sent[sent.length - 1]);
+      return whole.anyValue((bytes, offset, length) ->
+          ++at[0] == index && hash(bytes, offset, length) == sent[sent.length - 1]);
     }
 
     /** Where to go on. If all of those values have left, to repeat some is safer than to guess. */
@@ -100,7 +99,9 @@ public final class RangeMarks {
     long[] all =
         LongStream.concat(
                 from == null ? LongStream.empty() : LongStream.of(from.sent),
-                values.stream().skip(Math.max(0, values.size() - VALUES_KEPT)).mapToLong(Removals::hash))
+                values.stream()
+                    .skip(Math.max(0, values.size() - VALUES_KEPT))
+                    .mapToLong(Removals::hash))
             .toArray();
     return Arrays.copyOfRange(all, Math.max(0, all.length - VALUES_KEPT), all.length);
   }

@@ -1,6 +1,5 @@
 package dev.ratchet.reconcile.follow;
 
-import dev.ratchet.security.policy.Account;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -27,6 +26,7 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
+import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.BoundValues;
 import dev.ratchet.security.signin.OldDirectory;
 import dev.ratchet.state.change.EntryId;

@@ -1,7 +1,5 @@
 package dev.ratchet.reconcile.follow;
 
-import dev.ratchet.security.signin.ServiceKeys;
-import java.util.stream.Stream;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.schema.Attr;
@@ -9,11 +7,13 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.security.policy.Account;
+import dev.ratchet.security.signin.ServiceKeys;
 import dev.ratchet.write.request.Mod;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Active Directory shows no password. One that a sign-in has stored here stays until pwdLastSet

@@ -1,6 +1,5 @@
 package dev.ratchet.reconcile.undo;
 
-import dev.ratchet.security.signin.ServiceKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.reconcile.plan.SchemaCheck;
@@ -8,6 +7,7 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.SignInTerms;
+import dev.ratchet.security.signin.ServiceKeys;
 import dev.ratchet.write.request.Mod;
 import java.util.Arrays;
 import java.util.List;
@@ -59,7 +59,8 @@ record SecretUndo(Subject subject, List<Mod> mods, List<String> left, List<Strin
         && mods.stream()
             .anyMatch(mod ->
                 mod.attr().equals(passwords)
-                    && mod.values().stream().noneMatch(kept -> Arrays.equals(kept, held.getLast())))) {
+                    && mod.values().stream()
+                        .noneMatch(kept -> Arrays.equals(kept, held.getLast())))) {
       for (String name : ServiceKeys.ALL) {
         Attr key = subject.entry().schema().attr(name);
         if (!usable(subject.stored(key)).isEmpty()

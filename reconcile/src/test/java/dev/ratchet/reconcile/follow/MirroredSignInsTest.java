@@ -1,9 +1,5 @@
 package dev.ratchet.reconcile.follow;
 
-import dev.ratchet.reconcile.api.Undo.CopiedValues;
-import java.util.UUID;
-import java.util.Map;
-import java.util.List;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -11,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.platform.Json;
 import dev.ratchet.reconcile.api.Following;
+import dev.ratchet.reconcile.api.Undo.CopiedValues;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
 import dev.ratchet.schema.Times;
 import dev.ratchet.security.policy.Configuration;
@@ -20,6 +17,9 @@ import dev.ratchet.security.signin.Vouchers;
 import dev.ratchet.write.fixture.WritableStore;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** What a copy does to the ways in which an account signs in. */

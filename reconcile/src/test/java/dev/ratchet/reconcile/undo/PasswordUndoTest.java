@@ -42,7 +42,11 @@ class PasswordUndoTest extends UndoFixture {
 
   @Test
   void itsKeyGoesEvenIfSomeoneHasSinceEndedAnOlderPassword() {
-    as(admin, modify(ANN, "add: userPassword|userPassword: second-secret|-|add: sambaNTPassword|sambaNTPassword: 00"));
+    as(
+        admin,
+        modify(
+            ANN,
+            "add: userPassword|userPassword: second-secret|-|add: sambaNTPassword|sambaNTPassword: 00"));
     as(job, password("add", "stolen-one"));
     as(admin, password("delete", "pw"));
     assertThat(east.values(ANN, "sambaNTPassword")).hasSize(1);

@@ -26,15 +26,16 @@ import org.jspecify.annotations.Nullable;
  */
 record HiddenMemberships(Entry member, ReadAccess access, Directory directory) {
   boolean hides(Entry group) {
-    return ((group.row().hasMembers(MemberKind.MEMBER) || computes(group, Types.MEMBER))
-            && hides(group, Types.MEMBER))
-        || ((group.row().hasMembers(MemberKind.UNIQUE_MEMBER)
-                || computes(group, Types.UNIQUE_MEMBER))
-            && hides(group, Types.UNIQUE_MEMBER));
+    return (lists(group, Types.MEMBER) && hides(group, Types.MEMBER))
+        || (lists(group, Types.UNIQUE_MEMBER) && hides(group, Types.UNIQUE_MEMBER));
   }
 
-  private static boolean computes(Entry group, AttributeType list) {
-    return group.hasUrls() && DynamicGroup.membersOf(group).type().equals(list);
+  /** Whether the group stores or computes values of member, or else of uniqueMember. */
+  static boolean lists(Entry group, AttributeType list) {
+    return group
+            .row()
+            .hasMembers(list.equals(Types.MEMBER) ? MemberKind.MEMBER : MemberKind.UNIQUE_MEMBER)
+        || (group.hasUrls() && DynamicGroup.membersOf(group).type().equals(list));
   }
 
   private boolean hides(Entry group, AttributeType list) {
@@ -93,12 +94,17 @@ record HiddenMemberships(Entry member, ReadAccess access, Directory directory) {
   }
 
   private boolean withholdsSid(byte[] sid) {
-    return BinaryIds.sidText(sid) instanceof byte[] text
-        && LongStream.of(directory.holding(Types.OBJECT_SID, text, Integer.MAX_VALUE))
-            .mapToObj(directory::get)
-            .flatMap(Stream::ofNullable)
-            .anyMatch(group ->
-                access.entry(group) && access.attribute(group, Types.OBJECT_SID) && hides(group));
+    return groupsWithSid(sid, access, directory).anyMatch(this::hides);
+  }
+
+  /** Those that the caller can tell by it. */
+  static Stream<Entry> groupsWithSid(byte[] sid, ReadAccess access, Directory directory) {
+    return Stream.ofNullable(BinaryIds.sidText(sid))
+        .flatMapToLong(
+            text -> LongStream.of(directory.holding(Types.OBJECT_SID, text, Integer.MAX_VALUE)))
+        .mapToObj(directory::get)
+        .flatMap(Stream::ofNullable)
+        .filter(group -> access.entry(group) && access.attribute(group, Types.OBJECT_SID));
   }
 
   /** Whether a rule hides the members of whatever groups lie at the top, or in a scope below it. */

@@ -47,14 +47,13 @@ final class KeyEdits {
     boolean sets = !effect.fresh().isEmpty();
     Map<String, List<byte[]>> ahead = sets ? before(account, records.sentAt()).ahead() : Map.of();
     boolean awaitsKeys =
-        sets
-            && derived.ntHash().isEmpty()
-            && ahead.isEmpty()
-            && keysIn(write.given()).isEmpty();
-    caller.sentKeys().put(
-        account.id(),
-        awaitsKeys ? new Unpaired(Map.of(), Set.copyOf(ServiceKeys.ALL)) : Unpaired.NONE,
-        records.now());
+        sets && derived.ntHash().isEmpty() && ahead.isEmpty() && keysIn(write.given()).isEmpty();
+    caller
+        .sentKeys()
+        .put(
+            account.id(),
+            awaitsKeys ? new Unpaired(Map.of(), Set.copyOf(ServiceKeys.ALL)) : Unpaired.NONE,
+            records.now());
     return derived.mods(
         write,
         records.now(),

@@ -22,6 +22,7 @@ import dev.ratchet.security.policy.Rights;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.Rule;
 import dev.ratchet.security.policy.SignInTerms;
+import dev.ratchet.security.signin.AccountName;
 import dev.ratchet.security.signin.Way;
 import dev.ratchet.state.change.EntryId;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class ReadAccess implements Reader {
   private final Callers callers;
   private volatile @Nullable Rights rights;
   private @Nullable Memberships memberships;
+  private volatile @Nullable HiddenChains chains;
   private volatile boolean keepsCopy;
   private volatile boolean checksPasswords;
 
@@ -78,6 +80,7 @@ public final class ReadAccess implements Reader {
   public void renew() throws LDAPException {
     Rights now = callers.rights(caller);
     rights = now;
+    chains = null;
     now.standing().requireGood();
   }
 
@@ -92,6 +95,22 @@ public final class ReadAccess implements Reader {
       throw noSuchObject(dn);
     }
     return entry;
+  }
+
+  /**
+   * The account that has the name. One whose name the caller cannot read is as one that is none.
+   */
+  public Entry account(AccountName name) throws LDAPException {
+    Entry account = name.find(directory, () -> {});
+    if (account == null || account.id() != caller.id()) {
+      renew();
+      if (account == null
+          || !entry(account)
+          || !attribute(account, directory.schema().type(name.attribute()))) {
+        throw new LDAPException(ResultCode.NO_SUCH_OBJECT, "no single account has that name");
+      }
+    }
+    return account;
   }
 
   @Override
@@ -153,6 +172,15 @@ public final class ReadAccess implements Reader {
     return isUnderRules() && rights().readRules().mayHideMembers(rights())
         ? new HiddenMemberships(member, this, directory)
         : null;
+  }
+
+  HiddenChains hiddenChains() {
+    HiddenChains known = chains;
+    if (known == null) {
+      known = new HiddenChains(this, directory, memberships);
+      chains = known;
+    }
+    return known;
   }
 
   /** Whether a filter matches an entry that passed {@link #entry}, by what the caller may read. */

@@ -23,8 +23,15 @@ import java.util.stream.LongStream;
 /**
  * An entry as one caller's filter sees it: a chain leads only through values that they can read,
  * and only the children and the named entries that they can see count.
+ *
+ * @param underNot whether a term that is false helps the filter to match
  */
-record SeenEntry(Entry entry, ReadAccess access, Directory directory) implements FilterTarget {
+record SeenEntry(Entry entry, ReadAccess access, Directory directory, boolean underNot)
+    implements FilterTarget {
+  SeenEntry(Entry entry, ReadAccess access, Directory directory) {
+    this(entry, access, directory, false);
+  }
+
   /** Whether the attribute's values are made from other entries, without naming them. */
   static boolean sumsUpOthers(Attr attr) {
     return SeenChildren.counts(attr) || attr.view() == View.TOKEN_GROUPS;
@@ -66,7 +73,15 @@ record SeenEntry(Entry entry, ReadAccess access, Directory directory) implements
   }
 
   @Override
+  public FilterTarget negated() {
+    return new SeenEntry(entry, access, directory, !underNot);
+  }
+
+  @Override
   public boolean withholds(Filter term) {
+    if (underNot && access.hiddenChains().mayMiss(term, entry)) {
+      return true;
+    }
     return (!(term instanceof Filter.Leaf leaf)
             || leaf.attr().type().equals(Types.MEMBER_OF)
             || leaf.attr().view() == View.TOKEN_GROUPS)

@@ -1,13 +1,5 @@
 package dev.ratchet.security.policy;
 
-import org.bouncycastle.asn1.x509.Extensions;
-import org.bouncycastle.asn1.x509.CRLReason;
-import org.bouncycastle.asn1.ASN1Integer;
-import org.bouncycastle.asn1.ASN1Enumerated;
-import java.util.function.Function;
-import java.util.Optional;
-import java.util.Comparator;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -19,23 +11,31 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.ASN1Enumerated;
+import org.bouncycastle.asn1.ASN1Integer;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.ASN1Sequence;
 import org.bouncycastle.asn1.ASN1Set;
 import org.bouncycastle.asn1.pkcs.ContentInfo;
 import org.bouncycastle.asn1.pkcs.SignedData;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.Certificate;
 import org.bouncycastle.asn1.x509.CertificateList;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.Extensions;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.TBSCertList;
 
@@ -115,7 +115,8 @@ public final class RevocationList {
     return OVERHEAD_BYTES
         + Long.BYTES * revoked.length
         + holds.stream()
-            .mapToInt(each -> OVERHEAD_BYTES + Long.BYTES * (each.held.length + each.released.length))
+            .mapToInt(
+                each -> OVERHEAD_BYTES + Long.BYTES * (each.held.length + each.released.length))
             .sum();
   }
 
@@ -155,7 +156,8 @@ public final class RevocationList {
       kind.accept(key(issuer, entry.getUserCertificate().getValue()));
     }
     Holds own =
-        new Holds(issueOf(list), held.build().sorted().toArray(), released.build().sorted().toArray());
+        new Holds(
+            issueOf(list), held.build().sorted().toArray(), released.build().sorted().toArray());
     if (own.held.length + own.released.length > 0) {
       holds.add(own);
     }
@@ -171,7 +173,8 @@ public final class RevocationList {
   private static Issue issueOf(CertificateList list) {
     return new Issue(
         list.getThisUpdate().getDate().toInstant().toEpochMilli(),
-        Extensions.getExtensionParsedValue(list.getTBSCertList().getExtensions(), Extension.cRLNumber)
+        Extensions.getExtensionParsedValue(
+                    list.getTBSCertList().getExtensions(), Extension.cRLNumber)
                 instanceof ASN1Integer number
             ? number.getValue()
             : BigInteger.ZERO);

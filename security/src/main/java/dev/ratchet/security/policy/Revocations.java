@@ -60,7 +60,8 @@ public final class Revocations {
   }
 
   boolean revokes(X509Certificate certificate) {
-    return RevocationList.revoke(lists().values().stream().flatMap(List::stream).toList(), certificate);
+    return RevocationList.revoke(
+        lists().values().stream().flatMap(List::stream).toList(), certificate);
   }
 
   /** An earlier release or an import may have stored a list that a write could not. */

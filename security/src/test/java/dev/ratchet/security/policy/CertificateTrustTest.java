@@ -1,9 +1,5 @@
 package dev.ratchet.security.policy;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.bouncycastle.asn1.x509.CRLNumber;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +12,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
@@ -24,6 +21,7 @@ import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLNumber;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
@@ -41,6 +39,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CertificateTrustTest {
   private static final long NOW = 1_800_000_000_000L;
@@ -149,7 +149,8 @@ class CertificateTrustTest {
             Arrays.concatenate(list(root, 1).getBytes(UTF_8), der),
             Arrays.concatenate(pem.getBytes(UTF_8), root.certificate.getEncoded()))) {
       assertThat(RevocationList.of(file).isWhole()).isTrue();
-      assertThat(RevocationList.revoke(List.of(RevocationList.of(file)), revoked.certificate)).isTrue();
+      assertThat(RevocationList.revoke(List.of(RevocationList.of(file)), revoked.certificate))
+          .isTrue();
     }
     for (byte[] file :
         List.of(
@@ -247,7 +248,8 @@ class CertificateTrustTest {
     RevocationList parsed = RevocationList.of(list.getBytes(UTF_8));
     assertThat(RevocationList.of(list.getBytes(UTF_8))).isSameAs(parsed);
     assertThat(RevocationList.revoke(List.of(parsed), issue(root, LATER).certificate)).isTrue();
-    assertThat(RevocationList.revoke(List.of(parsed), issue(issue(null, LATER), LATER).certificate)).isFalse();
+    assertThat(RevocationList.revoke(List.of(parsed), issue(issue(null, LATER), LATER).certificate))
+        .isFalse();
 
     try (WritableStore store = new WritableStore(folder)) {
       List<Mod> most =
