@@ -4,6 +4,7 @@ import static dev.ratchet.system.Cluster.BASE;
 import static dev.ratchet.system.Programs.ratchet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.lab.Disks;
 import dev.ratchet.lab.LabServer;
 import java.io.IOException;
 import java.nio.file.Files;
