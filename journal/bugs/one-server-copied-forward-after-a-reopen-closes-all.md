@@ -8,4 +8,4 @@
 
 **Fix.** A list is such proof [only if its author knew the present identity](../lists-that-stand.md). Otherwise the server writes its own list again, and goes on serving.
 
-**Tests.** `LostRunHistoriesTest.aDiskFromTheHistoryThatAReopenGaveUpClosesNoOtherServer` and `norDoesItIfTheOthersMustCopyThatDisk`.
+**Tests.** `ReopenHistoriesTest`. Such a disk now [gets no link at all](../reopened-histories.md).

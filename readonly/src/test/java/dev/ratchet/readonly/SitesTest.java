@@ -11,6 +11,7 @@ import dev.ratchet.server.setup.FoundingTicket;
 import dev.ratchet.server.setup.Restoration;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,7 +127,7 @@ final class SitesTest {
               machine
                   .server()
                   .ask(replica -> {
-                    replica.operator().reopen(false);
+                    replica.operator().reopen(false, new BitSet());
                     return true;
                   });
         }

@@ -199,6 +199,12 @@ public final class Replica {
         case LayerMessage news -> planner.received(peer, news);
         case OwnerMessage news -> owner.received(peer, news);
         case Seen seen -> reverts.compare(peer, seen.sighting());
+        case Message.Reopened terms -> {
+          // Files that are on their way would not be compared.
+          if (!planner.fetchesFiles()) {
+            peers.received(peer, terms);
+          }
+        }
         case Gap gap -> reverts.compare(peer, gap);
         case SeedReply reply -> planner.seed().received(peer, reply);
         case Message.Bulletins news -> broadcasts.received(peer, news);

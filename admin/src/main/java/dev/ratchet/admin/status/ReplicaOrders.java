@@ -10,6 +10,9 @@ import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.server.Drain;
 import dev.ratchet.server.Server;
+import dev.ratchet.server.setup.UsedPools;
+import java.io.IOException;
+import java.util.BitSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -46,10 +49,15 @@ public record ReplicaOrders(Server server, Replicas replicas) {
     });
   }
 
-  public Note reopen(boolean chosen) {
+  public Note reopen(boolean chosen) throws IOException {
+    BitSet noted = new UsedPools(server.config().credentials(), server.secret().clusterId()).read();
     return replicas.ask(replica -> {
-      replica.operator().reopen(chosen);
-      return new Note(replicas.self().name() + " opens, unless it still has a reason not to.");
+      replica.operator().reopen(chosen, noted);
+      return new Note(
+          replicas.self().name()
+              + (replica.isPastGate()
+                  ? " serves already."
+                  : " opens, unless it still has a reason not to."));
     });
   }
 

@@ -16,8 +16,8 @@ import picocli.CommandLine.Option;
     name = "reopen",
     description = {
       "Open servers that wait for your decision: after every server was reverted, or after a whole restore that was a mistake.",
-      "After a revert of all, they serve what their disks hold, and later writes are given up.",
-      "After a mistaken restore, stop the restored servers first. Each closed server forgets what others told it of a restore, a removal or a new secret, and closes again if it is told again.",
+      "After a revert of all, they serve what their disks hold, and later writes are given up. A reverted disk that has some stays closed.",
+      "After a mistaken restore, stop the restored servers first. Each closed server forgets what others told it of a restore, a removal or a new secret, and closes again if it is told again. It skips the numbers that its host has noted as used.",
       "If two restores have met and both closed, name a server of the one to keep."
     })
 public final class ReopenCommand implements Callable<Integer> {
@@ -40,7 +40,7 @@ public final class ReopenCommand implements Callable<Integer> {
     for (ServerReport report : connection.survey().servers()) {
       if (!report.answered()) {
         System.out.println(Wording.safe(report.server().name() + " did not answer."));
-      } else if (!report.serving()) {
+      } else {
         new OneServer.Session(connection.client(), report.server()).command("reopen");
       }
     }

@@ -101,6 +101,11 @@ public final class Gate {
       hasAnswers |= good;
       if (good) {
         FormatUpgrade.raiseOldDisk(self, log);
+        peers.membership().fence().accept();
+        if (poll.isAllReverted()) {
+          log.originate(0, peers.membership().fence().nextMark());
+          peers.closeUnadmitted();
+        }
         holdTrimsFor(poll.unheardAfterLostVoters());
         if (poll.hasVotes()) {
           self.vouch();
@@ -316,6 +321,9 @@ public final class Gate {
    */
   boolean acceptLoss() {
     lossAccepted |= poll != null && poll.isAllReverted();
+    if (lossAccepted) {
+      peers.membership().fence().accept();
+    }
     return lossAccepted || reseed.acceptLoss();
   }
 
@@ -357,11 +365,14 @@ public final class Gate {
     if (exclusion != null && !self.isServing()) {
       return exclusion;
     }
+    if (self.isEmpty()) {
+      return reseed.nextStep();
+    }
     if (planner.activity() instanceof String copying) {
       return copying;
     }
-    if (self.isEmpty()) {
-      return reseed.awaitedSource();
+    if (peers.membership().fence().refusal() instanceof String refusal) {
+      return refusal;
     }
     if (opening.isPending()) {
       return "Waiting to become a member of its site, which needs most of the voters.";
@@ -391,7 +402,7 @@ public final class Gate {
               ? "If any other server has later data, connect it."
               : "If any of "
                   + String.join(", ", silent)
-                  + " was not reverted, start or reconnect it.")
+                  + " was not reverted, or may have later data, start or reconnect it.")
           + " To serve what the disks hold now, run: ratchet reopen";
     }
     if (progress != null && (silent.isEmpty() || siteFirst != null)) {

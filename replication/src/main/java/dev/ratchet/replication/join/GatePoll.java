@@ -188,6 +188,9 @@ final class GatePoll {
    * dial.
    */
   private boolean isWorthWaiting() {
+    if (wouldGiveUpAPull()) {
+      return true;
+    }
     if (ignoresAServingPeer()) {
       return true;
     }
@@ -206,6 +209,18 @@ final class GatePoll {
       }
     }
     return false;
+  }
+
+  /** What this server lacks as it reopens is given up, so it takes all that it is being offered. */
+  private boolean wouldGiveUpAPull() {
+    Set<String> answered = poll.ask(List.of()).keySet();
+    return allReverted
+        && peers.all().stream()
+            .anyMatch(peer ->
+                poll.hasReplied(peer.address())
+                    && !answered.contains(peer.address())
+                    && mayAnswer(peer)
+                    && peer.inbound().state() != InboundReplication.State.TRIMMED);
   }
 
   private static boolean mayAnswer(Peer peer) {

@@ -81,6 +81,7 @@ final class Graft {
     if (salvage.isApartFrom(theirs.epoch())) {
       return false;
     }
+    long copiedUsn = theirs.lastUsn();
     boolean continued = salvage.epoch() == theirs.epoch() && salvage.isContinuedFrom(theirs);
     if (continued) {
       Remains remains = salvage.remains();
@@ -94,12 +95,21 @@ final class Graft {
         }
       }
     }
+    if (theirs.lastUsn() > copiedUsn && mayBeGivenUp(salvage)) {
+      return false;
+    }
     boolean whole = continued && !lacksMount;
     keptAll = whole && salvage.reachesTheEnd();
     return salvage.isCoveredBy(theirs)
         && (whole
             || (salvage.canSpareTheRest(theirs, continued)
                 && witnesses.holdWhatTheyConfirmed(theirs)));
+  }
+
+  private boolean mayBeGivenUp(Salvage salvage) {
+    // Safety rule: given-up-stays-out.
+    return !theirs.roster().marks().reopenings().areFollowedBy(salvage.reopenings())
+        && !Suspicion.afterRepair(self, salvage.remains(), true).mayBeWhole();
   }
 
   /**

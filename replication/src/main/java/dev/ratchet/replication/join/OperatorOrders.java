@@ -2,6 +2,8 @@ package dev.ratchet.replication.join;
 
 import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.identity.WholeRestore;
+import dev.ratchet.replication.ledger.Claims;
 import dev.ratchet.replication.ledger.Marks;
 import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.Membership;
@@ -13,6 +15,7 @@ import dev.ratchet.replication.record.Control.Departure;
 import dev.ratchet.replication.record.Epochs;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.site.Site;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -97,8 +100,9 @@ public final class OperatorOrders {
    * The operator's word that what closed this server was a mistake, or a loss that is accepted.
    *
    * @param chosen whether the operator named this server, and so chose its epoch over a rival
+   * @param noted the pools that this host has seen in use, in whichever history
    */
-  public void reopen(boolean chosen) {
+  public void reopen(boolean chosen, BitSet noted) {
     long rival = membership.rivalEpoch();
     if (rival != 0 && !chosen) {
       throw new IllegalArgumentException(
@@ -113,12 +117,32 @@ public final class OperatorOrders {
         naming.nameForOperator();
         log.originate(0, new Control.RuledOut(Epochs.givenUp(membership.restoreMet())));
       }
+      boolean acceptsLoss = gate.acceptLoss();
+      if (!self.isEmpty()) {
+        skipPools(noted, acceptsLoss || rival != 0 || membership.restoreMet() != 0);
+      }
       membership.forget();
       self.note(
           Notice.OPERATOR,
-          gate.acceptLoss()
+          acceptsLoss
               ? "an operator gave up what only reverted servers held"
               : "an operator told this server to forget why it was closed");
+    }
+  }
+
+  /** The old disks may have opened by themselves, and then only the note shows another history. */
+  private void skipPools(BitSet noted, boolean givesUpAHistory) {
+    // Safety rule: restore-skips-pools.
+    Claims claims = log.ledger().claims();
+    int poolCount = self.tuning().poolCount();
+    List<Integer> pools = claims.lacking(noted, 0, poolCount);
+    boolean showsAnother =
+        self.isServing() && !claims.lacking(noted, Claims.NOTED_POOLS, poolCount).isEmpty();
+    if ((givesUpAHistory || showsAnother)
+        && !pools.isEmpty()
+        && WholeRestore.canSkip(pools.size(), poolCount)) {
+      naming.nameForOperator();
+      log.originate(0, new Control.Claim(pools));
     }
   }
 

@@ -74,12 +74,16 @@ public final class Reseed {
         : graft.add(salvage, witnesses);
   }
 
-  /** What a server without usable data waits for, as sentences. */
-  String awaitedSource() {
+  /** What a server without usable data is doing or waits for, as sentences. */
+  String nextStep() {
+    String activity = planner.activity();
     if (salvage == null) {
-      return "The disk is empty. Waiting for a server to copy from.";
+      return activity != null ? activity : "The disk is empty. Waiting for a server to copy from.";
     }
     String damage = "The data is damaged: " + salvage.remains().damage();
+    if (activity != null) {
+      return damage + ". " + activity;
+    }
     List<String> awaited = awaitedWitnesses();
     if (witnesses != null && witnesses.needAnOperator()) {
       return damage

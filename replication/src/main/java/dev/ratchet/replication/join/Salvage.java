@@ -4,6 +4,7 @@ import dev.ratchet.model.Change;
 import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.RunId;
 import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.ledger.Marks;
 import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.ledger.Vector;
 import dev.ratchet.replication.port.Remains;
@@ -11,6 +12,7 @@ import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.Identity;
 import dev.ratchet.replication.record.Mount;
+import dev.ratchet.replication.record.Reopenings;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.record.Sighting;
 import java.util.ArrayList;
@@ -212,6 +214,17 @@ public final class Salvage {
       }
     });
     return epoch.get();
+  }
+
+  /** Those that the summary or the journal's sound part has. */
+  Reopenings reopenings() {
+    Marks marks = new Marks();
+    replayControl(record -> {
+      if (record instanceof Control.Departure departure) {
+        marks.take(departure);
+      }
+    });
+    return marks.reopenings().and(summarized.roster().marks().reopenings());
   }
 
   private void replayControl(Consumer<Control> consumer) {

@@ -17,6 +17,9 @@ public final class Claims {
   /** Wide enough that 320 servers can claim at once, and seldom meet. */
   public static final int WINDOW_POOLS = 8192;
 
+  /** How far ahead of the claims a host's note of the pools in use reaches. */
+  public static final int NOTED_POOLS = 2 * WINDOW_POOLS;
+
   private final BitSet claimed = new BitSet();
 
   /** Not stored: it matters only to a claim of the present run, made when the pool was free. */
@@ -71,6 +74,12 @@ public final class Claims {
     BitSet pools = (BitSet) claimed.clone();
     IntStream.of(firstFree(next, ranges)).forEach(pools::set);
     return pools;
+  }
+
+  /** Those of some pools that are neither taken nor among the next so many free ones. */
+  public List<Integer> lacking(BitSet pools, int next, int poolCount) {
+    BitSet known = takenAndNext(next, PoolRange.all(poolCount));
+    return pools.stream().filter(pool -> !known.get(pool)).boxed().toList();
   }
 
   /** How many pools have ever been claimed, apart from those that a restore skipped. */

@@ -1,6 +1,7 @@
 package dev.ratchet.replication.ledger;
 
 import dev.ratchet.replication.record.Control.Departure;
+import dev.ratchet.replication.record.Reopenings;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -34,12 +35,16 @@ public final class Marks {
     return found;
   }
 
+  public Reopenings reopenings() {
+    return new Reopenings(new TreeMap<>(under(Reopenings.MARK)));
+  }
+
   void raise(String name, long value) {
     values.merge(name, value, Math::max);
   }
 
   /** Returns false for a real departure. */
-  boolean take(Departure record) {
+  public boolean take(Departure record) {
     boolean isMark = record.address().startsWith(NO_ADDRESS);
     if (isMark) {
       raise(record.address().substring(NO_ADDRESS.length()), record.version());

@@ -7,6 +7,7 @@ import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Dismissal;
 import dev.ratchet.replication.record.Epochs;
+import dev.ratchet.replication.wire.Message;
 import dev.ratchet.replication.wire.Message.Hello;
 import dev.ratchet.replication.wire.Message.Readmitted;
 import dev.ratchet.replication.wire.Message.Removed;
@@ -17,13 +18,15 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps out servers that an operator has removed, and disks of another epoch. If this server turns
- * out to be one of those, or to hold a replaced secret, it stores that and stays at its gate.
+ * Keeps out servers that an operator has removed, disks of another epoch, and those that the {@link
+ * ReopenFence} stops. If this server turns out to be removed or of another epoch, or to hold a
+ * replaced secret, it stores that and stays at its gate.
  */
 public final class Membership {
   private final LocalRun self;
   private final Ledger ledger;
   private final Roster roster;
+  private final ReopenFence fence;
   private final Set<String> reported = new HashSet<>();
   private final Map<String, Long> readmitted = new HashMap<>();
   private @Nullable Hello laterEpoch;
@@ -35,6 +38,11 @@ public final class Membership {
     this.self = self;
     this.ledger = ledger;
     roster = ledger.roster();
+    fence = new ReopenFence(self, ledger);
+  }
+
+  public ReopenFence fence() {
+    return fence;
   }
 
   /** Takes note of a greeting, and returns whether this server may replicate with its sender. */
@@ -44,19 +52,25 @@ public final class Membership {
     } else if (!hello.empty()) {
       compareEpochs(hello);
     }
+    if (isOfThisCluster(hello)) {
+      fence.greeted(hello);
+    }
     boolean admitted = admits(hello);
     if (admitted) {
       reported.remove(hello.address());
     } else if (reported.add(hello.address())) {
-      self.note(
-          Notice.OPERATOR,
-          "not replicating with "
-              + hello.address()
-              + (isRemoved(hello)
-                  ? ", which an operator removed"
-                  : ": the whole directory was restored, and only one of the two holds that restore"));
+      self.note(Notice.OPERATOR, "not replicating with " + hello.address() + whyRefused(hello));
     }
     return admitted;
+  }
+
+  private String whyRefused(Hello hello) {
+    if (isRemoved(hello)) {
+      return ", which an operator removed";
+    }
+    return isOfThisCluster(hello)
+        ? " unless it shows that its disk holds nothing that a reopen gave up"
+        : ": the whole directory was restored, and only one of the two holds that restore";
   }
 
   /**
@@ -157,6 +171,10 @@ public final class Membership {
    * Whether a link may stay. An empty disk belongs to no epoch, and joins the latest that it meets.
    */
   boolean admits(Hello hello) {
+    return isOfThisCluster(hello) && fence.admits(hello);
+  }
+
+  private boolean isOfThisCluster(Hello hello) {
     // Safety rules: one-epoch, removed-stays-out.
     return !isRemoved(hello) && (hello.empty() || hello.epoch().number() == ownEpoch());
   }
@@ -178,8 +196,11 @@ public final class Membership {
   }
 
   /** What tells a server that is not admitted why. Another epoch shows in the greeting itself. */
-  @Nullable Removed removalOf(Hello hello) {
-    return isRemoved(hello) ? new Removed(roster.version(hello.address())) : null;
+  @Nullable Message refusalOf(Hello hello) {
+    if (isRemoved(hello)) {
+      return new Removed(roster.version(hello.address()));
+    }
+    return isOfThisCluster(hello) && !self.isEmpty() ? fence.terms() : null;
   }
 
   /** A peer that has not yet heard of a readmission names an older version, and is told so. */

@@ -216,6 +216,8 @@ public final class Peers {
             pulse(),
             ledger.epochs(),
             membership.rivalEpoch(),
+            membership.fence().known(),
+            membership.fence().isAccepted(),
             Format.NEWEST),
         false);
   }
@@ -231,7 +233,7 @@ public final class Peers {
       return null;
     }
     if (!membership.greeted(hello)) {
-      reject(link, stranger, membership.removalOf(hello));
+      reject(link, stranger, membership.refusalOf(hello));
       return null;
     }
     String dialled = stranger.address;
@@ -280,6 +282,18 @@ public final class Peers {
     if (reason != null) {
       outbox.add(link, reason, false);
     }
+  }
+
+  /** The next link to the sender begins with a hello that it admits. */
+  public void received(Peer peer, Message.Reopened terms) {
+    if (membership.fence().join(terms)) {
+      close(peer);
+      closeUnadmitted();
+    }
+  }
+
+  public void closeUnadmitted() {
+    all.stream().filter(peer -> !membership.admits(peer.hello())).forEach(this::close);
   }
 
   /** When two servers dial each other at once, both keep the link that the lower address made. */
@@ -357,9 +371,9 @@ public final class Peers {
             self.ageMillis() / IDLE_SHARE_OF_AGE,
             self.patience().voters(),
             self.patience().idleLink());
+    closeUnadmitted();
     for (Peer peer : all) {
       if (peer.silentMillis() > self.patience().deadLink()
-          || !membership.admits(peer.hello())
           || (peer.idleMillis() > idleLimit && peer.wasDialled())) {
         close(peer);
       }

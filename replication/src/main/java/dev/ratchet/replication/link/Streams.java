@@ -106,6 +106,7 @@ public final class Streams {
       case SiteMessage _,
           LayerMessage _,
           OwnerMessage _,
+          Message.Reopened _,
           Seen _,
           Gap _,
           SeedReply _,

@@ -8,6 +8,7 @@ import dev.ratchet.replication.record.Epochs;
 import dev.ratchet.replication.record.LayerOffer;
 import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.record.Reopenings;
 import dev.ratchet.replication.record.Sighting;
 import dev.ratchet.replication.record.Trust;
 import java.util.List;
@@ -29,6 +30,9 @@ public sealed interface Message {
    * @param knowsVoters false only before the first voter set has reached the sender
    * @param epoch of the sender's disk
    * @param rivalEpoch one that was serving beside the sender's, which keeps both closed; or 0
+   * @param reopenings those that the sender holds or has joined. It needs format 6
+   * @param accepted its disk is part of the cluster's history, whichever reopenings it lacks. A
+   *     server of an older format does not tell, and is believed
    * @param format the newest that both ends read; it is not sent, as the link agreed on it
    */
   record Hello(
@@ -42,6 +46,8 @@ public sealed interface Message {
       Pulse pulse,
       Epochs epoch,
       long rivalEpoch,
+      Reopenings reopenings,
+      boolean accepted,
       int format)
       implements Message {}
 
@@ -101,6 +107,12 @@ public sealed interface Message {
 
   /** Answers that, with the later version that the sender has had since. It needs format 5. */
   record Readmitted(String address, long version) implements Message {}
+
+  /**
+   * Answers the hello of a suspect from before a reopening, with all that the sender holds. It
+   * needs format 6.
+   */
+  record Reopened(Reopenings reopenings, List<Position> heads) implements Message {}
 
   /** Asks the receiver to keep pulling, as a witness or as a neighbour, or to stop. */
   record Want(Duty duty, TreeRole role) implements Message {}

@@ -14,6 +14,7 @@ import dev.ratchet.replication.record.MountedChanges;
 import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.record.Reopenings;
 import dev.ratchet.replication.record.Sighting;
 import dev.ratchet.replication.record.Trust;
 import dev.ratchet.replication.record.Uuids;
@@ -82,6 +83,9 @@ public final class MessageCodec {
         writePulse(m.pulse(), out).varLong(m.epoch().number());
         out.list(m.epoch().superseded(), (number, to) -> to.varLong(number));
         out.varLong(m.rivalEpoch());
+        if (format >= Format.SIXTH) {
+          m.reopenings().write(out).flag(m.accepted());
+        }
       }
       case Pulse m -> writePulse(m, out.unsignedByte(2)).flag(m.pastGate()).flag(m.vouched());
       case Message.Stalls m -> out.unsignedByte(112).varLong(m.percent()).flag(m.starved());
@@ -187,6 +191,8 @@ public final class MessageCodec {
       case Nearby m -> out.unsignedByte(15).texts(m.addresses());
       case Rejection m -> out.unsignedByte(18).text(m.reason());
       case Message.Readmitted m -> out.unsignedByte(171).text(m.address()).varLong(m.version());
+      case Message.Reopened m ->
+          m.reopenings().write(out.unsignedByte(172)).list(m.heads(), Position::write);
       case Removed m -> out.unsignedByte(31).varLong(m.version());
       case Gap m -> m.origin().write(out.unsignedByte(30));
       case Message.Bulletins m ->
@@ -221,6 +227,8 @@ public final class MessageCodec {
               readHelloPulse(in),
               new Epochs(in.varLong(), in.list(ByteReader::varLong)),
               in.varLong(),
+              format >= Format.SIXTH ? Reopenings.read(in) : Reopenings.NONE,
+              format < Format.SIXTH || in.flag(),
               format);
       case 2 -> readPulse(in);
       case 112 -> new Message.Stalls(in.varInt(), in.flag());
@@ -274,6 +282,7 @@ public final class MessageCodec {
       case 27 -> new ListAsk(in.varLong());
       case 28 -> new ListHeld(in.varLong(), in.list(Stamp::read));
       case 171 -> new Message.Readmitted(in.text(), in.varLong());
+      case 172 -> new Message.Reopened(Reopenings.read(in), positions(in));
       case 31 -> new Removed(in.varLong());
       case 30 -> new Gap(RunId.read(in));
       case 180 -> new OwnerAsk(in.varLong(), in.flag());

@@ -19,8 +19,8 @@ import java.util.UUID;
 
 /**
  * A note of the ID pools that a cluster has claimed, or is about to. It lies among the credentials,
- * which outlast the data directory. So a whole restore on this host can skip what its backup does
- * not know of: the numbers of a long time, and those of an earlier restore.
+ * which outlast the data directory. So a whole restore or a reopen on this host can skip what its
+ * disk does not know of: the numbers of a long time, and those of another restore.
  */
 public final class UsedPools {
   private static final List<PoolRange> RANGES = PoolRange.all(Tuning.DEFAULT.poolCount());
@@ -38,7 +38,7 @@ public final class UsedPools {
   }
 
   /** It is empty if this host has no readable note of this cluster. */
-  BitSet read() throws IOException {
+  public BitSet read() throws IOException {
     String text = Files.isReadable(file) ? Files.readString(file, ISO_8859_1) : "";
     try {
       return text.startsWith(head)
@@ -65,7 +65,7 @@ public final class UsedPools {
       coveredClaims = claims.count();
       return Optional.empty();
     }
-    return Optional.of(claims.takenAndNext(2 * Claims.WINDOW_POOLS, RANGES));
+    return Optional.of(claims.takenAndNext(Claims.NOTED_POOLS, RANGES));
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.ratchet.simulator;
 
 import dev.ratchet.simulator.Mutant.Patch;
+import dev.ratchet.simulator.check.OperatorsPrevail;
 import dev.ratchet.simulator.check.ReadsMoveForward;
 import java.util.List;
 import org.junit.jupiter.api.DynamicTest;
@@ -21,6 +22,21 @@ class BrokenCopyRulesTest extends BrokenRules {
             ReadsMoveForward.NAME,
             "LostRunHistoriesTest.aListOfALostRunDoesNotHideTheOneInUse",
             new Patch("WitnessLists", "witnesses.addAll(list.servers())", "list.servers()")),
+        rule(
+            "a suspect from before a reopen gets no link",
+            OperatorsPrevail.NAME,
+            "ReopenHistoriesTest.aDiskFromTheHistoryThatWasGivenUpStaysClosed",
+            new Patch("ReopenFence", "return hello.accepted() ||", "return true ||")),
+        rule(
+            "it joins the reopened history only if it holds nothing more",
+            OperatorsPrevail.NAME,
+            "ReopenHistoriesTest.aDiskFromTheHistoryThatWasGivenUpStaysClosed",
+            new Patch("ReopenFence", "if (Position.cover(", "if (true || Position.cover(")),
+        rule(
+            "a repair keeps nothing that a reopen gave up",
+            OperatorsPrevail.NAME,
+            "ReopenHistoriesTest.aRepairOfSuchADiskBringsNothingBack",
+            new Patch("Graft", "&& mayBeGivenUp(salvage)", "&& false")),
         rule(
             "a site's only member asks again after a pause",
             ReadsMoveForward.NAME,

@@ -38,6 +38,17 @@ class DamageHistoriesTest {
   }
 
   @Test
+  void theStatusTellsOfTheDamageWhileACopyIsFetched() {
+    Story story = Story.of(3);
+    story.server("A").findDamage(EnumSet.of(STORE), 0);
+    story.cluster.heal();
+    story.until(() -> story.notices("A", Notice.RESEEDING) > 0);
+    assertThat(story.status("A").nextStep())
+        .startsWith("The data is damaged")
+        .contains("Copying the directory");
+  }
+
+  @Test
   void aSoundJournalGivesTheCopyWhatOnlyItHolds() {
     Story story = Story.of(2);
     DiskImage oldB = story.snapshot("B");

@@ -2,12 +2,18 @@ package dev.ratchet.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.ledger.Claims;
+import dev.ratchet.replication.ledger.PoolRange;
+import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Histories about servers that have heard of a restore or a removal, and then hear no more. */
 class DismissalHistoriesTest {
@@ -32,6 +38,33 @@ class DismissalHistoriesTest {
     OLD.forEach(server -> story.server(server).reopen());
     List.of("s3", "s4").forEach(story.server("A")::declareGone);
     story.until(() -> OLD.stream().map(story::server).allMatch(Machine::serving));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReopenSkipsThePoolsThatItsHostHasNoted(boolean metTheRestore) {
+    Story story = Story.of(5);
+    story.network("ABC DE");
+    restoreOnDAndE(story, story.snapshot("D"));
+    List<PoolRange> ranges = PoolRange.all(Tuning.DEFAULT.poolCount());
+    BitSet noted = claims(story, "D").takenAndNext(Claims.NOTED_POOLS, ranges);
+    if (metTheRestore) {
+      story.cluster.heal();
+      story.seconds(30);
+    }
+    story.network("ABC");
+    story.server("A").reopen(noted);
+    List.of("B", "C").forEach(server -> story.server(server).reopen());
+    List.of("s3", "s4").forEach(story.server("A")::declareGone);
+    story.seconds(5);
+
+    assertThat(story.server("B").serving()).isTrue();
+    assertThat(claims(story, "B").window(ranges.getFirst())).isNotEmpty();
+    assertThat(claims(story, "B").lacking(noted, 0, Tuning.DEFAULT.poolCount())).isEmpty();
+  }
+
+  private static Claims claims(Story story, String server) {
+    return story.server(server).replica().ledger().claims();
   }
 
   @Test

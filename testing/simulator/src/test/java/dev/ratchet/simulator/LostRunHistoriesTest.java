@@ -3,23 +3,18 @@ package dev.ratchet.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.model.RunId;
-import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Placement;
 import dev.ratchet.simulator.check.ReadsMoveForward;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
-import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.MemorySnapshot;
 import dev.ratchet.simulator.world.Room;
 import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.Violation;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Records of lost runs come back, with higher versions than those in use. */
 class LostRunHistoriesTest {
-  private static final List<String> SITE = List.of("A", "B", "C");
-
   @Test
   void aListOfALostRunDoesNotHideTheOneInUse() {
     Story story = withClinic();
@@ -56,35 +51,6 @@ class LostRunHistoriesTest {
     story.seconds(10);
     assertThat(story.status("E").waitingFor()).contains(story.server(witness).address());
     story.settle();
-  }
-
-  @Test
-  void aDiskFromTheHistoryThatAReopenGaveUpClosesNoOtherServer() {
-    copyForwardPastAReopen(Story.of(3));
-  }
-
-  @Test
-  void norDoesItIfTheOthersMustCopyThatDisk() {
-    Story story = Story.of(3, Story.Setting.SHORT_RETENTION, Story.Setting.FEW_LAYERS);
-    copyForwardPastAReopen(story);
-    assertThat(story.notices("A", Notice.RESEEDING)).isPositive();
-  }
-
-  private static void copyForwardPastAReopen(Story story) {
-    List<DiskImage> monday = SITE.stream().map(story::snapshot).toList();
-    for (int i = 0; i < 6; i++) {
-      story.server(SITE.get(i % 3)).changeToken();
-      story.settle();
-    }
-    DiskImage friday = story.snapshot("B");
-    reopenAt(story, monday);
-    long changes = story.notices("A", Notice.REIDENTIFIED);
-
-    story.revert("B", friday);
-    story.settle();
-    story.restart("A");
-    story.settle();
-    assertThat(story.notices("A", Notice.REIDENTIFIED)).isEqualTo(changes);
   }
 
   @Test
@@ -142,14 +108,6 @@ class LostRunHistoriesTest {
     story.settle();
     story.seconds(20);
     return story;
-  }
-
-  private static void reopenAt(Story story, List<DiskImage> disks) {
-    SITE.forEach(server -> story.revert(server, disks.get(SITE.indexOf(server))));
-    story.seconds(5);
-    story.server("A").reopen();
-    story.until(() -> story.cluster.living().stream().allMatch(Machine::serving));
-    story.settle();
   }
 
   private static String without(String some, String all) {

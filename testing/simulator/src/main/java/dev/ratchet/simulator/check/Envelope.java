@@ -2,6 +2,7 @@ package dev.ratchet.simulator.check;
 
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.Control;
+import dev.ratchet.replication.record.Reopenings;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +53,9 @@ public final class Envelope implements Observer {
    * What lost voters held, if they were a majority, or an unnoticed revert overlapped another loss.
    */
   private final BitSet forgettable = new BitSet();
+
+  /** What a server lacked as it opened on an operator's word. */
+  private final BitSet givenUp = new BitSet();
 
   private long lostAt;
   private boolean restored;
@@ -188,6 +193,13 @@ public final class Envelope implements Observer {
     return !untouched.isEmpty();
   }
 
+  /** Whether the machine holds a change that a reopen gave up, and that no serving one has. */
+  public boolean holdsWhatWasGivenUp(Machine machine, List<Machine> living) {
+    BitSet own = (BitSet) machine.held().clone();
+    living.stream().filter(Machine::serving).map(Machine::held).forEach(own::andNot);
+    return own.intersects(givenUp);
+  }
+
   public boolean awaitsTheDeadAfterLostVoters() {
     return dead.stream().anyMatch(unheard::contains);
   }
@@ -202,6 +214,11 @@ public final class Envelope implements Observer {
       settlements.put(fact.index(), settlement.proposal());
     } else if (record instanceof Control.UnheardList list) {
       unheard.addAll(list.servers());
+    } else if (record instanceof Control.Departure mark
+        && mark.address().contains(Reopenings.MARK)) {
+      IntStream.range(0, fact.index())
+          .filter(each -> !machine.held().get(each))
+          .forEach(givenUp::set);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
 import dev.ratchet.simulator.world.Violation;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -22,6 +23,15 @@ public final class OperatorsPrevail implements Observer {
 
   public OperatorsPrevail(Facts facts) {
     this.facts = facts;
+  }
+
+  /** For an episode in which only disks that went back still have the changes of a lost history. */
+  public static void requireWithout(BitSet givenUp, Collection<Machine> reopened) {
+    for (Machine machine : reopened) {
+      if (machine.held().intersects(givenUp)) {
+        throw new Violation(NAME, machine + " took a change that a reopen had given up");
+      }
+    }
   }
 
   @Override

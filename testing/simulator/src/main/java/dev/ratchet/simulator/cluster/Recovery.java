@@ -114,7 +114,7 @@ final class Recovery {
         return false;
       }
       operatorDueAt = cluster.now() + OPERATOR_DELAY;
-      if (acceptDamage() || acceptRevertOfAll() || setClocks()) {
+      if (acceptDamage() || emptyWhatWasGivenUp() || acceptRevertOfAll() || setClocks()) {
         deadline = cluster.now() + LIMIT;
       } else if (!removedTheDead && declareDeadGone()) {
         removedTheDead = true;
@@ -141,6 +141,18 @@ final class Recovery {
             .toList();
     asking.forEach(Machine::reopen);
     return !asking.isEmpty();
+  }
+
+  private boolean emptyWhatWasGivenUp() {
+    List<Machine> refused =
+        living.stream()
+            .filter(machine ->
+                machine.replica() instanceof Replica core
+                    && core.status().nextStep().contains("reopen gave up")
+                    && cluster.envelope.holdsWhatWasGivenUp(machine, living))
+            .toList();
+    refused.forEach(cluster::wipe);
+    return !refused.isEmpty();
   }
 
   /**

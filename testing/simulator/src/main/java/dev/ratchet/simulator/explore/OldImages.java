@@ -3,11 +3,13 @@ package dev.ratchet.simulator.explore;
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 
 import dev.ratchet.simulator.check.CopiesProveNothing;
+import dev.ratchet.simulator.check.OperatorsPrevail;
 import dev.ratchet.simulator.check.ServersReidentify;
 import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Violation;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,15 +67,18 @@ final class OldImages {
     }
     Machine target = injector.any(cluster.living());
     DiskImage later = target.snapshotDisk();
+    BitSet givenUp = (BitSet) target.held().clone();
     earlier.forEach(cluster::revert);
     requireClosedAWhile(cluster.living());
     cluster.settle();
 
+    cluster.living().forEach(machine -> givenUp.andNot(machine.held()));
     Map<Machine, UUID> untouched = new LinkedHashMap<>();
     cluster.living().forEach(machine -> untouched.put(machine, invocationId(machine)));
     untouched.remove(target);
     cluster.revert(target, later);
     cluster.settle();
+    OperatorsPrevail.requireWithout(givenUp, cluster.living());
     untouched.forEach((machine, id) -> {
       if (!id.equals(invocationId(machine))) {
         throw new Violation(

@@ -3,6 +3,7 @@ package dev.ratchet.simulator.world;
 import dev.ratchet.replication.port.Layers;
 import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.replication.wire.Message;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ sealed interface Input {
 
   record Retired() implements Input {}
 
-  record Reopened() implements Input {}
+  record Reopened(BitSet noted) implements Input {}
 
   record ToldToSaveAlone() implements Input {}
 }

@@ -400,9 +400,14 @@ public final class Machine {
   }
 
   public void reopen() {
+    reopen(new BitSet());
+  }
+
+  /** On a host that has noted those pools. */
+  public void reopen(BitSet noted) {
     if (process != null) {
       world.tell(this, "is told by an operator to forget why it was closed");
-      process.post(new Input.Reopened());
+      process.post(new Input.Reopened(noted));
     }
   }
 

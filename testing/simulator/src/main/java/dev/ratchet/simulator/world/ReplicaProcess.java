@@ -16,6 +16,7 @@ import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.MemorySnapshot.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -417,7 +418,7 @@ final class ReplicaProcess implements Host {
       case Input.Readmitted(String address) -> core.operator().readmit(address);
       case Input.Retired() -> core.owner().retire();
       case Input.ToldToSaveAlone() -> core.operator().saveAlone();
-      case Input.Reopened() -> core.operator().reopen(true);
+      case Input.Reopened(BitSet noted) -> core.operator().reopen(true, noted);
       case Input.DeclaredGone(String address) -> core.operator().declareGone(address);
       case Input.Asked(SimRequest request) -> {
         if (serving && Arrays.equals(token(), core.token())) {
