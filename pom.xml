@@ -32,6 +32,7 @@
     <module>cli</module>
     <module>testing/simulator</module>
     <module>testing/fuzz</module>
+    <module>testing/reference</module>
     <module>system-tests</module>
   </modules>
 

@@ -1,0 +1,81 @@
+package dev.ratchet.reference.model;
+
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** The attributes that histories write. There is at least one for each rule of merging. */
+public enum Attribute {
+  UID("uid", Merging.BY_VALUE, Syntax.TEXT),
+  CN("cn", Merging.BY_VALUE, Syntax.TEXT),
+  OU("ou", Merging.BY_VALUE, Syntax.TEXT),
+  SN("sn", Merging.BY_VALUE, Syntax.TEXT),
+  MAIL("mail", Merging.BY_VALUE, Syntax.TEXT),
+  DESCRIPTION("description", Merging.BY_VALUE, Syntax.TEXT),
+  DISPLAY_NAME("displayName", Merging.SINGLE, Syntax.TEXT),
+  COUNTER("shadowMax", Merging.SINGLE, Syntax.NUMBER),
+  MANAGER("manager", Merging.BY_VALUE, Syntax.ENTRY),
+  SEE_ALSO("seeAlso", Merging.BY_VALUE, Syntax.ENTRY),
+  MEMBER("member", Merging.AS_MEMBERS, Syntax.ENTRY),
+  UNIQUE_MEMBER("uniqueMember", Merging.AS_MEMBERS, Syntax.ENTRY),
+  MEMBER_UID("memberUid", Merging.AS_MEMBERS, Syntax.EXACT),
+  SSH_KEY("sshPublicKey", Merging.AS_MEMBERS, Syntax.EXACT),
+  MEMBER_END("ratchetMemberEnd", Merging.AS_MEMBERS, Syntax.END),
+  PASSWORD("userPassword", Merging.WHOLE, Syntax.PASSWORD),
+  DISABLED("nsAccountLock", Merging.SINGLE, Syntax.EXACT),
+  START("pwdStartTime", Merging.SINGLE, Syntax.HOUR),
+  END("pwdEndTime", Merging.SINGLE, Syntax.HOUR),
+  RULE_ATTRIBUTE("ratchetAttribute", Merging.BY_VALUE, Syntax.TEXT);
+
+  /** See the table of conflicts in docs/storage.md. */
+  public enum Merging {
+    BY_VALUE,
+    /** A replace counts only for the values that it adds or removes. */
+    AS_MEMBERS,
+    /** The later write wins all values. */
+    WHOLE,
+    SINGLE
+  }
+
+  /** How a history writes a value. */
+  public enum Syntax {
+    TEXT,
+    EXACT,
+    NUMBER,
+    /** A handle, or a name below one, such as {@code uid=ann,u1}. */
+    ENTRY,
+    /** An hour and a member, such as {@code 3@p1}. */
+    END,
+    /** Hours since the history began. */
+    HOUR,
+    /** The clear text. */
+    PASSWORD
+  }
+
+  public final String ldapName;
+  public final Merging merging;
+  public final Syntax syntax;
+
+  Attribute(String ldapName, Merging merging, Syntax syntax) {
+    this.ldapName = ldapName;
+    this.merging = merging;
+    this.syntax = syntax;
+  }
+
+  public static Attribute named(String name) {
+    return Stream.of(values()).filter(it -> it.ldapName.equals(name)).findAny().orElseThrow();
+  }
+
+  /** Equal for all spellings of one value. */
+  String key(String value) {
+    return syntax == Syntax.TEXT || syntax == Syntax.ENTRY ? value.toLowerCase(Locale.ROOT) : value;
+  }
+
+  boolean mergesWhole() {
+    return merging == Merging.WHOLE || merging == Merging.SINGLE;
+  }
+
+  @Override
+  public String toString() {
+    return ldapName;
+  }
+}

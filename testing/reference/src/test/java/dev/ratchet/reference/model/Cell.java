@@ -1,0 +1,16 @@
+package dev.ratchet.reference.model;
+
+import java.util.List;
+
+/** Whether an entry shows a value, and how that may be spelt. */
+public record Cell(Truth truth, List<String> spellings) {
+  static final Cell ABSENT = new Cell(Truth.NO, List.of());
+
+  static Cell sure(String spelling) {
+    return new Cell(Truth.YES, List.of(spelling));
+  }
+
+  Cell onlyIf(Truth condition) {
+    return new Cell(truth.and(condition), spellings);
+  }
+}

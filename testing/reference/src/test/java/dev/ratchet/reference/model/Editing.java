@@ -1,0 +1,175 @@
+package dev.ratchet.reference.model;
+
+import dev.ratchet.reference.model.Attribute.Merging;
+import dev.ratchet.reference.model.Fact.End;
+import dev.ratchet.reference.model.Fact.EndsCleared;
+import dev.ratchet.reference.model.Fact.How;
+import dev.ratchet.reference.model.Fact.Value;
+import dev.ratchet.reference.model.Fact.Wiped;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One request's edits of one attribute, made in order on what its server shows. */
+final class Editing {
+  private final View view;
+  private final String entry;
+  private final Attribute attribute;
+  private final Map<String, Cell> before;
+  private final Map<String, Cell> now;
+
+  /** The last word on each value that the request names. */
+  private final Map<String, Value> words = new LinkedHashMap<>();
+
+  private boolean wiped;
+
+  Editing(View view, String entry, Attribute attribute) {
+    this.view = view;
+    this.entry = entry;
+    this.attribute = attribute;
+    before = view.tree.isLive(entry) ? view.values(entry, attribute) : Map.of();
+    now = new LinkedHashMap<>(before);
+  }
+
+  void apply(Edit edit, boolean permissive) {
+    List<String> values = edit.values().stream().map(this::resolve).toList();
+    Undecided.unless(values.stream().map(attribute::key).distinct().count() == values.size());
+    switch (edit.kind()) {
+      case ADD -> values.forEach(value -> add(value, permissive));
+      case DELETE -> {
+        if (values.isEmpty()) {
+          Refused.when(!hasAny() && !permissive, Refused.NO_SUCH_ATTRIBUTE);
+          Undecided.unless(hasAny());
+          replace(values);
+        }
+        values.forEach(value -> delete(value, permissive));
+      }
+      case REPLACE -> replace(values);
+      case INCREMENT -> {
+        Refused.when(!hasAny(), Refused.NO_SUCH_ATTRIBUTE);
+        int sum = Integer.parseInt(sureValues().getFirst()) + Integer.parseInt(values.getFirst());
+        replace(List.of(String.valueOf(sum)));
+      }
+      case ASSERT -> throw new IllegalArgumentException("a condition edits nothing");
+    }
+  }
+
+  boolean has(String value) {
+    return now.getOrDefault(attribute.key(value), Cell.ABSENT).truth().holds();
+  }
+
+  /** The values that the entry did not have. */
+  List<String> gained() {
+    return now.keySet().stream()
+        .filter(key -> words.containsKey(key) && !had(key).holds())
+        .toList();
+  }
+
+  List<Fact> facts() {
+    List<Fact> facts = new ArrayList<>();
+    if (attribute.mergesWhole()) {
+      List<String> values = sureValues();
+      Refused.when(
+          attribute.merging == Merging.SINGLE && values.size() > 1, Refused.CONSTRAINT_VIOLATION);
+      facts.add(new Wiped(entry, attribute));
+      values.forEach(value -> facts.add(new Value(entry, attribute, value, How.ADDED)));
+      return facts;
+    }
+    if (wiped) {
+      facts.add(new Wiped(entry, attribute));
+    }
+    for (Value word : words.values()) {
+      facts.add(word);
+      if (attribute == Attribute.MEMBER && word.how() != How.REPEATED) {
+        facts.add(new EndsCleared(entry, word.value()));
+      }
+    }
+    return facts;
+  }
+
+  /** The facts of edits of ends, given the same request's edits of members. */
+  List<Fact> endFacts(Editing members) {
+    List<Fact> facts = new ArrayList<>();
+    for (Value word : words.values()) {
+      String[] parts = word.value().split("@", 2);
+      int hour = Integer.parseInt(parts[0]);
+      Undecided.unless(hour > view.hour && view.tree.isLive(parts[1]) && members.has(parts[1]));
+      Undecided.unless(words.keySet().stream().filter(it -> it.endsWith(parts[1])).count() == 1);
+      Undecided.unless(word.how() != How.REPEATED);
+      facts.add(new EndsCleared(entry, parts[1]));
+      if (word.isPresent()) {
+        facts.add(new End(entry, parts[1], hour));
+      }
+    }
+    return facts;
+  }
+
+  private void add(String value, boolean permissive) {
+    Refused.when(has(value) && !permissive, Refused.VALUE_EXISTS);
+    String key = attribute.key(value);
+    Undecided.unless(!has(value) || now.get(key).spellings().equals(List.of(value)));
+    boolean repeats = has(value) && had(key).holds();
+    say(value, repeats ? How.REPEATED : How.ADDED);
+  }
+
+  private void delete(String value, boolean permissive) {
+    Refused.when(!has(value) && !permissive, Refused.NO_SUCH_ATTRIBUTE);
+    Undecided.unless(has(value) && had(attribute.key(value)).holds());
+    say(value, How.REMOVED);
+  }
+
+  private void replace(List<String> values) {
+    if (attribute.merging == Merging.AS_MEMBERS) {
+      Undecided.unless(words.isEmpty());
+      List<String> keys = values.stream().map(attribute::key).toList();
+      sureValues().stream()
+          .filter(old -> !keys.contains(attribute.key(old)))
+          .forEach(old -> say(old, How.REMOVED));
+      values.stream().filter(value -> !has(value)).forEach(value -> say(value, How.ADDED));
+    } else {
+      wiped = true;
+      words.clear();
+      now.clear();
+      values.forEach(value -> say(value, How.ADDED));
+    }
+  }
+
+  private void say(String value, How how) {
+    String key = attribute.key(value);
+    words.put(key, new Value(entry, attribute, value, how));
+    if (how == How.REMOVED) {
+      now.remove(key);
+    } else {
+      now.put(key, Cell.sure(value));
+    }
+  }
+
+  /** A name that an entry has means that entry. */
+  private String resolve(String value) {
+    if (attribute.syntax != Attribute.Syntax.ENTRY) {
+      return value;
+    } else if (!Name.isOne(value)) {
+      Undecided.unless(view.tree.isLive(value));
+      return value;
+    }
+    Name name = Name.parse(value);
+    Undecided.unless(view.tree.isInPlace(name.parent()));
+    return view.tree.holder(name).orElse(value);
+  }
+
+  private Truth had(String key) {
+    return before.getOrDefault(key, Cell.ABSENT).truth();
+  }
+
+  private boolean hasAny() {
+    return now.values().stream().map(Cell::truth).reduce(Truth.NO, Truth::or).holds();
+  }
+
+  private List<String> sureValues() {
+    return now.values().stream()
+        .filter(cell -> cell.truth().holds())
+        .map(cell -> cell.spellings().getFirst())
+        .toList();
+  }
+}

@@ -1,0 +1,72 @@
+package dev.ratchet.reference.model;
+
+import dev.ratchet.reference.model.Fact.End;
+import dev.ratchet.reference.model.Fact.EndsCleared;
+import dev.ratchet.reference.model.Fact.How;
+import dev.ratchet.reference.model.Fact.Value;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Memberships that end, as docs/ldap.md describes them. */
+final class Ends {
+  private final Facts facts;
+  private final Meanings meanings;
+
+  Ends(Facts facts, Meanings meanings) {
+    this.facts = facts;
+    this.meanings = meanings;
+  }
+
+  /** The hours at which a membership may end, the earliest first. */
+  Map<Integer, Truth> of(String group, String member) {
+    Map<Integer, Truth> hours = new TreeMap<>();
+    for (Said<End> end : facts.of(group, End.class)) {
+      if (end.fact().member().equals(member) && !isCleared(end)) {
+        hours.merge(end.fact().hour(), applies(end), Truth::or);
+      }
+    }
+    hours.values().removeIf(truth -> truth == Truth.NO);
+    return hours;
+  }
+
+  Truth hasEnded(String group, String member, int hour) {
+    return of(group, member).entrySet().stream()
+        .filter(end -> end.getKey() <= hour)
+        .map(Map.Entry::getValue)
+        .reduce(Truth.NO, Truth::or);
+  }
+
+  private boolean isCleared(Said<End> end) {
+    return facts.of(end.fact().entry(), EndsCleared.class).stream()
+        .filter(it -> it.fact().member().equals(end.fact().member()))
+        .anyMatch(it -> it.write().isAfter(end.write()) && it.write().saw(end.write()));
+  }
+
+  /** An end does not pass to a membership that begins after a removal, or after the end itself. */
+  private Truth applies(Said<End> end) {
+    List<Said<Value>> unseen =
+        facts.of(end.fact().entry(), Value.class).stream()
+            .filter(it -> it.fact().attribute() == Attribute.MEMBER && !end.write().saw(it.write()))
+            .filter(it ->
+                meanings.of(it.fact().value(), it.write()).targets().contains(end.fact().member()))
+            .toList();
+    List<Write> removals = writesThat(How.REMOVED, unseen);
+    List<Write> beginnings = writesThat(How.ADDED, unseen);
+    if (beginnings.stream()
+        .filter(begin -> begin.isAfter(end.write()))
+        .anyMatch(
+            begin -> begin.hour() >= end.fact().hour() || removals.stream().anyMatch(begin::saw))) {
+      return Truth.NO;
+    }
+    boolean followsOtherEnd =
+        facts.of(end.fact().entry(), End.class).stream()
+            .filter(other -> other.fact().member().equals(end.fact().member()))
+            .anyMatch(other -> beginnings.stream().anyMatch(it -> it.hour() >= other.fact().hour()));
+    return removals.isEmpty() && !followsOtherEnd ? Truth.YES : Truth.MAYBE;
+  }
+
+  private static List<Write> writesThat(How how, List<Said<Value>> words) {
+    return words.stream().filter(it -> it.fact().how() == how).map(Said::write).toList();
+  }
+}

@@ -1,0 +1,95 @@
+package dev.ratchet.reference.model;
+
+import java.util.Locale;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What a search of everything must show, as lines such as {@code p1 mail: x}. */
+public final class Expected {
+  private static final Set<String> JUDGED =
+      Stream.concat(
+              Stream.of("dn", "memberOf", "hasSubordinates"),
+              Stream.of(Attribute.values()).map(attribute -> attribute.ldapName))
+          .collect(Collectors.toSet());
+
+  /** One line of each must show. */
+  private final List<List<String>> required = new ArrayList<>();
+
+  private final Set<String> allowed = new TreeSet<>();
+
+  /** The starts of lines whose ends are open. */
+  private final List<String> allowedStarts = new ArrayList<>();
+
+  public Expected(View view) {
+    Tree tree = view.tree;
+    for (String entry : tree.entries()) {
+      expect(entry, "dn", Truth.YES, List.of(tree.dn(entry)));
+      String hasChildren = tree.children(entry).isEmpty() ? "FALSE" : "TRUE";
+      expect(entry, "hasSubordinates", Truth.YES, List.of(hasChildren));
+      for (Attribute attribute : Attribute.values()) {
+        view.values(entry, attribute).values().forEach(cell -> expect(tree, entry, attribute, cell));
+      }
+      for (String group : tree.entries()) {
+        expect(entry, "memberOf", view.holds(group, entry), List.of(tree.dn(group)));
+      }
+    }
+  }
+
+  public static String line(String entry, String attribute, String value) {
+    return entry + " " + attribute + ": " + value;
+  }
+
+  /** Each begins with "lacks" or "shows". */
+  public List<String> faultsOf(Set<String> shown) {
+    Set<String> lines = shown.stream().map(Expected::normal).collect(Collectors.toSet());
+    return Stream.concat(
+            required.stream()
+                .filter(choices -> choices.stream().noneMatch(lines::contains))
+                .map(choices -> "lacks " + String.join(" or ", choices)),
+            lines.stream()
+                .filter(line -> isJudged(line) && !allowed.contains(line))
+                .filter(line -> allowedStarts.stream().noneMatch(line::startsWith))
+                .map(line -> "shows " + line))
+        .toList();
+  }
+
+  /** A value that names an entry may keep the letter case that it was written in. */
+  public static String normal(String line) {
+    String[] sides = line.split(": ", 2);
+    return sides[0].endsWith(" dn") || !sides[1].contains("=")
+        ? line
+        : sides[0] + ": " + sides[1].toLowerCase(Locale.ROOT);
+  }
+
+  /** Whether the model has a say on it. */
+  public static boolean isJudged(String line) {
+    String[] words = line.split("[ :]", 3);
+    return Handles.isNumbered(words[0]) && JUDGED.contains(words[1]);
+  }
+
+  private void expect(Tree tree, String entry, Attribute attribute, Cell cell) {
+    String first = cell.spellings().getFirst();
+    if (Name.isOne(first) && !tree.isInPlace(Name.parse(first).parent())) {
+      cell.spellings()
+          .forEach(it -> allowedStarts.add(normal(line(entry, attribute.ldapName, Name.parse(it).rdn()))));
+    } else {
+      List<String> texts =
+          cell.spellings().stream().map(value -> Texts.shown(tree, attribute, value)).toList();
+      expect(entry, attribute.ldapName, cell.truth(), texts);
+    }
+  }
+
+  private void expect(String entry, String attribute, Truth truth, List<String> spellings) {
+    List<String> lines = spellings.stream().map(text -> normal(line(entry, attribute, text))).toList();
+    if (truth != Truth.NO) {
+      allowed.addAll(lines);
+    }
+    if (truth == Truth.YES) {
+      required.add(lines);
+    }
+  }
+}

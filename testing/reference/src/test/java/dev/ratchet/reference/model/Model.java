@@ -1,0 +1,81 @@
+package dev.ratchet.reference.model;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+
+/**
+ * The saved writes of a history, and which of them each server has. All that a server shows is
+ * worked out anew from those, so nothing here depends on the order in which they arrived.
+ */
+public final class Model {
+  public static final List<String> SERVERS = List.of("a", "b", "c");
+
+  /** The entries that every history begins with. They are imported. */
+  public static final List<Step> FOUNDING =
+      Step.parseAll("""
+      a add u1 ou=icu,base
+      a add u2 ou=lab,base
+      a add u3 ou=east,u1
+      a add p1 uid=ann,u1 +userPassword=pw1 +mail=x +description=x|y +shadowMax=1
+      a add p2 uid=bob,u1 +userPassword=pw1 +manager=p1 +sshPublicKey=x
+      a add p3 uid=cat,u2 +userPassword=pw2 +displayName=x +seeAlso=uid=dan,u1|p2
+      a add g1 cn=nurses,base +member=p1|p2|uid=dan,u2 +memberUid=x
+      a add g2 cn=staff,u2 +member=g1|p3 +uniqueMember=p1
+      """);
+
+  /** All that decides what a server shows. */
+  public record Position(BitSet writes, int hour) {}
+
+  private final List<Write> writes = new ArrayList<>();
+  private final Map<String, BitSet> known = new HashMap<>();
+  private final Map<Position, View> views = new HashMap<>();
+  private final Set<String> added = new HashSet<>();
+  private int hour;
+
+  public Model() {
+    SERVERS.forEach(server -> known.put(server, new BitSet()));
+    FOUNDING.forEach(this::take);
+    SERVERS.forEach(server -> known.get(server).or(known.get("a")));
+  }
+
+  public Position position(String server) {
+    return new Position((BitSet) known.get(server).clone(), hour);
+  }
+
+  public View view(String server) {
+    return views.computeIfAbsent(
+        position(server), at -> new View(at.writes.stream().mapToObj(writes::get).toList(), hour));
+  }
+
+  /** The result code that the step must get. If it is empty, the step is to be left out. */
+  public OptionalInt take(Step step) {
+    try {
+      switch (step.verb()) {
+        case "pull" -> known.get(step.server()).or(known.get(step.subject()));
+        case "wait" -> hour++;
+        case "bind" -> SignIns.check(view(step.server()), step.subject(), step.words().get(1));
+        default -> write(step);
+      }
+      return OptionalInt.of(0);
+    } catch (Refused refused) {
+      return OptionalInt.of(refused.code);
+    } catch (Undecided undecided) {
+      return OptionalInt.empty();
+    }
+  }
+
+  private void write(Step step) {
+    Undecided.unless(!step.verb().equals("add") || !added.contains(step.subject()));
+    Request request = new Request(view(step.server()), step);
+    BitSet seen = position(step.server()).writes;
+    known.get(step.server()).set(writes.size());
+    writes.add(new Write(writes.size(), hour, seen, request.tested, request.facts));
+    added.add(step.subject());
+  }
+}

@@ -1,0 +1,4 @@
+package dev.ratchet.reference.model;
+
+/** A fact with the write that it came from. */
+record Said<F extends Fact>(Write write, F fact) {}

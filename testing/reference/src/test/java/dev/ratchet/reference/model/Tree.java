@@ -1,0 +1,152 @@
+package dev.ratchet.reference.model;
+
+import static dev.ratchet.reference.model.Handles.LOST_AND_FOUND;
+
+import dev.ratchet.reference.model.Fact.Deleted;
+import dev.ratchet.reference.model.Fact.LostName;
+import dev.ratchet.reference.model.Fact.Named;
+import dev.ratchet.reference.model.Fact.Undeleted;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Which entries a server shows, and under what names. */
+public final class Tree {
+  public static final String BASE_DN = "o=h";
+
+  private static final Map<String, String> BUILT_IN =
+      Map.of(
+          Handles.BASE,
+          BASE_DN,
+          Handles.CONFIG,
+          "cn=config",
+          Handles.ADMIN,
+          "cn=admin," + BASE_DN,
+          LOST_AND_FOUND,
+          "cn=LostAndFound," + BASE_DN);
+
+  private final Facts facts;
+
+  /** Each live entry's last name. */
+  private final Map<String, Said<Named>> live = new LinkedHashMap<>();
+
+  private final Map<String, String> dns = new HashMap<>(BUILT_IN);
+
+  Tree(Facts facts) {
+    this.facts = facts;
+    for (String entry : facts.entries()) {
+      List<Said<Undeleted>> returns = facts.of(entry, Undeleted.class);
+      if (facts.of(entry, Deleted.class).stream()
+          .allMatch(delete -> returns.stream().anyMatch(it -> it.write().saw(delete.write())))) {
+        live.put(entry, naming(entry));
+      }
+    }
+  }
+
+  /** The live entries that are not built in. */
+  public List<String> entries() {
+    return List.copyOf(live.keySet());
+  }
+
+  public List<String> deleted() {
+    return facts.entries().stream().filter(entry -> !isLive(entry)).toList();
+  }
+
+  public boolean isLive(String entry) {
+    return live.containsKey(entry) || BUILT_IN.containsKey(entry);
+  }
+
+  Said<Named> naming(String entry) {
+    return facts.of(entry, Named.class).getLast();
+  }
+
+  /** As its last add or rename gave it. */
+  public Name name(String entry) {
+    return naming(entry).fact().name();
+  }
+
+  public String dn(String entry) {
+    String dn = dns.get(entry);
+    if (dn == null) {
+      Name name = name(entry);
+      dn = name.attribute() + "=" + namingValue(entry) + "," + dn(parent(entry));
+      dns.put(entry, dn);
+    }
+    return dn;
+  }
+
+  public String dn(Name name) {
+    return name.rdn() + "," + dn(name.parent());
+  }
+
+  String namingValue(String entry) {
+    return name(entry).value() + (isLoser(entry) ? " CNF:" + Handles.uuid(entry) : "");
+  }
+
+  /** An entry is lost if its parent is deleted, or if its move was the first of a cycle. */
+  String parent(String entry) {
+    String given = name(entry).parent();
+    List<String> chain = new ArrayList<>(List.of(entry));
+    String above = given;
+    for (; live.containsKey(above) && !chain.contains(above); above = name(above).parent()) {
+      chain.add(above);
+    }
+    boolean lost =
+        above.equals(entry)
+            ? chain.stream().noneMatch(other -> isNamedLater(entry, other))
+            : !isLive(given);
+    return lost ? LOST_AND_FOUND : given;
+  }
+
+  List<String> children(String entry) {
+    return live.keySet().stream().filter(other -> parent(other).equals(entry)).toList();
+  }
+
+  /** The entry and all that is shown below it. */
+  List<String> subtree(String entry) {
+    return Stream.concat(
+            Stream.of(entry), children(entry).stream().flatMap(child -> subtree(child).stream()))
+        .toList();
+  }
+
+  /** Whether it is shown under the very name that it was given, and all above it are too. */
+  boolean isInPlace(String entry) {
+    return !entry.equals(LOST_AND_FOUND)
+        && (BUILT_IN.containsKey(entry)
+            || (isLive(entry) && !isLoser(entry) && isInPlace(parent(entry))));
+  }
+
+  public boolean isLoser(String entry) {
+    return hasLostForGood(entry) || rivals(entry).anyMatch(rival -> isNamedLater(rival, entry));
+  }
+
+  boolean hasLostForGood(String entry) {
+    int write = naming(entry).write().number();
+    return facts.of(entry, LostName.class).stream().anyMatch(it -> it.fact().write() == write);
+  }
+
+  /** The others that would be shown under the same name. */
+  Stream<String> rivals(String entry) {
+    Name shown = name(entry).below(parent(entry));
+    return live.keySet().stream()
+        .filter(other -> !other.equals(entry) && name(other).isSameRdnAs(shown))
+        .filter(other -> !hasLostForGood(other))
+        .filter(other -> name(other).isSameAs(shown) || parent(other).equals(shown.parent()));
+  }
+
+  /** The entry that is shown under a name. */
+  Optional<String> holder(Name name) {
+    return live.keySet().stream()
+        .filter(entry -> name(entry).isSameAs(name))
+        .filter(entry -> parent(entry).equals(name.parent()) && !isLoser(entry))
+        .findAny();
+  }
+
+  boolean isNamedLater(String entry, String other) {
+    return naming(entry).write().isAfter(naming(other).write());
+  }
+}

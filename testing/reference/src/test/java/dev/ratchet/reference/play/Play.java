@@ -1,0 +1,210 @@
+package dev.ratchet.reference.play;
+
+import com.unboundid.ldap.sdk.Entry;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.LDAPResult;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SimpleBindRequest;
+import dev.ratchet.directory.recycle.RecycleBin;
+import dev.ratchet.reference.draw.Dice;
+import dev.ratchet.reference.model.Expected;
+import dev.ratchet.reference.model.Model;
+import dev.ratchet.reference.model.Step;
+import dev.ratchet.reference.model.Texts;
+import dev.ratchet.reference.model.Tree;
+import dev.ratchet.reference.route.Exports;
+import dev.ratchet.reference.route.Feeds;
+import dev.ratchet.reference.route.Filters;
+import dev.ratchet.reference.route.Polls;
+import dev.ratchet.reference.route.Route;
+import dev.ratchet.reference.route.Sight;
+import dev.ratchet.reference.server.Client;
+import dev.ratchet.reference.server.Founding;
+import dev.ratchet.reference.server.Mismatch;
+import dev.ratchet.reference.server.Requests;
+import dev.ratchet.reference.server.Server;
+import dev.ratchet.reference.server.Uuids;
+import dev.ratchet.security.Security;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.WriteOptions;
+import dev.ratchet.write.request.WriteResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
+
+/** One history, played once on fresh servers. */
+final class Play implements AutoCloseable {
+  /** Longer than any server leaves a chore to another. */
+  private static final Duration STEP = Duration.ofSeconds(5);
+
+  private static final Set<String> LOCAL = Set.of("uSNChanged", "modifyTimestamp", "whenChanged");
+
+  /** After it, each server has every write. */
+  private static final List<Step> HEAL = Step.parseAll("a pull b\na pull c\nb pull a\nc pull b");
+
+  private final Model model = new Model();
+  private final Uuids uuids = new Uuids();
+  private final Map<String, Server> servers = new LinkedHashMap<>();
+  private final Map<String, Client> admins = new HashMap<>();
+  private final Style style;
+  private final Map<Model.Position, Set<String>> agreed;
+  private final List<Route> routes;
+  private Instant now = Texts.START;
+  private boolean held;
+  private int stepsDone;
+
+  /** {@code agreed} has what servers showed before, also in other plays of the history. */
+  Play(Founding founding, Path folder, Style style, Map<Model.Position, Set<String>> agreed)
+      throws IOException, LDAPException {
+    this.style = style;
+    this.agreed = agreed;
+    routes = List.of(new Filters(), new Polls(), new Feeds(), new Exports(folder));
+    for (String name : Model.SERVERS) {
+      servers.put(name, new Server(founding.copyTo(folder.resolve(name)), servers.size() + 1));
+      admins.put(name, Client.administrator(servers.get(name).address()));
+    }
+    Tree tree = model.view("a").tree;
+    for (String entry : tree.entries()) {
+      learn("a", entry, tree.dn(entry));
+    }
+  }
+
+  void run(List<Step> history) throws Exception {
+    List<Step> steps = new ArrayList<>(history);
+    steps.addAll(HEAL);
+    for (; stepsDone < steps.size(); stepsDone++) {
+      Step step = steps.get(stepsDone);
+      take(step, stepsDone + 1 < steps.size() ? steps.get(stepsDone + 1) : step);
+    }
+  }
+
+  int stepsDone() {
+    return stepsDone;
+  }
+
+  private void take(Step step, Step next) throws Exception {
+    Server server = servers.get(step.server());
+    Requests requests = new Requests(model.view(step.server()).tree, uuids);
+    OptionalInt expected = model.take(step);
+    Instant hour = Texts.START.plus(Duration.ofHours(model.view(step.server()).hour));
+    now = (hour.isAfter(now) ? hour : now).plus(STEP);
+    servers.values().forEach(each -> each.setClock(now));
+    switch (step.verb()) {
+      case "wait" -> {}
+      case "pull" -> {
+        boolean mayHold = next.server().equals(step.server()) && isUpdate(next);
+        held = style.pull(step, server, servers.get(step.subject()), mayHold);
+      }
+      default -> {
+        if (expected.isPresent()) {
+          request(step, requests, expected.getAsInt());
+        }
+        held = false;
+        server.core().release();
+      }
+    }
+    if (!held) {
+      servers.values().forEach(each -> each.answerRollCall(servers.values()));
+      server.finishChores();
+      if (style.tend(step, server)) {
+        admins.put(step.server(), Client.administrator(server.address())).close();
+      }
+      check(step);
+    }
+  }
+
+  private static boolean isUpdate(Step step) {
+    return Set.of("add", "modify", "rename", "delete").contains(step.verb());
+  }
+
+  private void request(Step step, Requests requests, int expected) throws Exception {
+    Callable<LDAPResult> send =
+        () ->
+            switch (step.verb()) {
+              case "bind" -> bind(step, requests);
+              case "undelete" -> undelete(step);
+              default -> admins.get(step.server()).send(requests.update(step));
+            };
+    LDAPResult result = held ? sendBehindTail(step, send) : send.call();
+    if (result.getResultCode().intValue() != expected) {
+      throw new Mismatch("result", "expected " + expected + ", and got " + result);
+    }
+    if (step.verb().equals("add") && expected == 0) {
+      learn(step.server(), step.subject(), requests.newDn(step));
+    }
+  }
+
+  /** A refusal may go by what the server showed without the held changes, so it is sent again. */
+  private LDAPResult sendBehindTail(Step step, Callable<LDAPResult> send) throws Exception {
+    Server server = servers.get(step.server());
+    long checks = server.core().checks();
+    FutureTask<LDAPResult> answer = new FutureTask<>(send);
+    Thread.ofPlatform().start(answer);
+    while (!answer.isDone() && server.core().checks() == checks) {
+      LockSupport.parkNanos(50_000);
+    }
+    server.core().release();
+    return answer.get().getResultCode().equals(ResultCode.SUCCESS) ? answer.get() : send.call();
+  }
+
+  private LDAPResult bind(Step step, Requests requests) throws LDAPException {
+    try (Client client = new Client(servers.get(step.server()).address())) {
+      return client.send(new SimpleBindRequest(requests.dn(step.subject()), step.words().get(1)));
+    }
+  }
+
+  private LDAPResult undelete(Step step) {
+    Server server = servers.get(step.server());
+    Security security = server.security();
+    RecycleBin.Item item = new RecycleBin(server.directory()).withUuid(uuids.of(step.subject()));
+    if (item == null) {
+      throw new Mismatch("bin", "lacks " + step.subject());
+    }
+    ParsedWrite undelete = new ParsedWrite.Undelete(item.dn(), item.id());
+    WriteResult result = security.write(security.operator(), undelete, WriteOptions.NONE).join();
+    return new LDAPException(result.code(), result.message()).toLDAPResult();
+  }
+
+  private void learn(String server, String handle, String dn) throws LDAPException {
+    Entry entry = admins.get(server).connection.getEntry(dn, "entryUUID");
+    if (entry == null) {
+      throw new Mismatch("add", "the new entry is not at " + dn);
+    }
+    uuids.learn(handle, entry.getAttributeValue("entryUUID"));
+  }
+
+  private void check(Step step) throws Exception {
+    String name = step.server();
+    Client admin = admins.get(name);
+    List<Entry> entries = new ArrayList<>(admin.search(Tree.BASE_DN, Client.ANY, "*", "+"));
+    entries.addAll(admin.search("cn=config", Client.ANY, "*", "+"));
+    Set<String> lines = Sight.without(LOCAL, uuids.lines(entries));
+    Mismatch.requireNone("search", new Expected(model.view(name)).faultsOf(lines));
+    Mismatch.requireEqual(
+        "agreement", agreed.computeIfAbsent(model.position(name), _ -> lines), lines);
+    Sight sight = new Sight(name, servers.get(name), admin, model.view(name), uuids, entries);
+    for (Route route : routes) {
+      Dice dice = style.dice(step, route.getClass().getSimpleName());
+      if (style.number() == 0 || dice.oneIn(3)) {
+        route.check(sight, dice);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    admins.values().forEach(Client::close);
+    servers.values().forEach(Server::close);
+  }
+}

@@ -1,0 +1,55 @@
+package dev.ratchet.reference.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.interop.importing.ImportSettings;
+import dev.ratchet.interop.importing.Importer;
+import dev.ratchet.reference.model.Model;
+import dev.ratchet.reference.model.Texts;
+import dev.ratchet.reference.model.Tree;
+import dev.ratchet.schema.Dn;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The imported store that all servers of all histories begin with. */
+public final class Founding {
+  static final String ADMIN_PASSWORD = "the administrator's";
+
+  private final Path store;
+
+  public Founding(Path folder) throws IOException {
+    Requests requests = new Requests(new Model().view("a").tree, new Uuids());
+    String ldif =
+        Model.FOUNDING.stream()
+            .map(step -> requests.entry(step).toLDIFString())
+            .collect(Collectors.joining("\n"));
+    store = folder.resolve("founding");
+    importInto(store, Files.writeString(folder.resolve("founding.ldif"), ldif));
+  }
+
+  public static void importInto(Path store, Path ldif) throws IOException {
+    Importer.run(
+        new ImportSettings(
+            store,
+            ldif,
+            List.of(),
+            Dn.of(Tree.BASE_DN),
+            Texts.hash(ADMIN_PASSWORD).getBytes(UTF_8),
+            ImportSettings.Strictness.NONE,
+            1),
+        _ -> {});
+  }
+
+  public Path copyTo(Path copy) throws IOException {
+    try (Stream<Path> files = Files.walk(store)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(store.relativize(file)));
+      }
+    }
+    return copy;
+  }
+}

@@ -1,0 +1,160 @@
+package dev.ratchet.reference.server;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.apply.LayerExchange;
+import dev.ratchet.directory.fixture.Blocks;
+import dev.ratchet.directory.fixture.Transfers;
+import dev.ratchet.ldap.LdapServer;
+import dev.ratchet.ldap.settings.LdapSettings;
+import dev.ratchet.ldap.settings.Limits;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.reference.model.Texts;
+import dev.ratchet.security.Security;
+import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.hashing.SiteHelp;
+import dev.ratchet.store.StoreSettings;
+import dev.ratchet.write.Pauses;
+import dev.ratchet.write.Writer;
+import dev.ratchet.write.fixture.Sequencer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.write.MemberExpiry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One server, from its LDAP port down to its files. Its clock moves only when it is told to. */
+public final class Server implements AutoCloseable {
+  private static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  private final Path store;
+  private final int number;
+  private final LdapServer ldap =
+      new LdapServer(new LdapSettings(ANY_PORT, null, null, 1, Limits.DEFAULTS));
+  private final AtomicLong now = new AtomicLong(Texts.START.toEpochMilli());
+  private Directory directory;
+  private Sequencer core;
+  private Writer writer;
+  private Security security;
+  private MemberExpiry expiry;
+
+  public Server(Path store, int number) throws IOException {
+    this.store = store;
+    this.number = number;
+    ldap.logNoSlowRequests();
+    open();
+  }
+
+  private void open() throws IOException {
+    InstantSource clock = () -> Instant.ofEpochMilli(now.get());
+    directory = Directory.open(store, StoreSettings.forMemory(0).withClock(clock));
+    core = core == null ? new Sequencer(directory, number) : new Sequencer(directory, core);
+    core.now = now.get();
+    // However busy the host is, no request seems to have waited.
+    Pauses none = new Pauses(InstantSource.fixed(Texts.START.plusSeconds(1L << 30)), () -> 0);
+    writer = new Writer(directory, core, ReadAccess::secret, none);
+    core.feed(writer);
+    security = new Security(directory, writer, core, SiteHelp.NONE, null);
+    expiry = new MemberExpiry(directory, writer, core);
+    ldap.open(directory, security, core);
+  }
+
+  public Directory directory() {
+    return directory;
+  }
+
+  public Sequencer core() {
+    return core;
+  }
+
+  public Security security() {
+    return security;
+  }
+
+  public InetSocketAddress address() {
+    return ldap.address();
+  }
+
+  public void setClock(Instant time) {
+    now.set(time.toEpochMilli());
+    core.now = time.toEpochMilli();
+  }
+
+  /** By the way in for backlogs, in blocks of that many changes. */
+  public void pullInBulk(Server source, int blockSize) {
+    core.pullInBulk(source.core, (_, backlog) -> Blocks.apply(directory, backlog, blockSize));
+  }
+
+  /** Takes the source's layers in place of its changes. */
+  public void mount(Server source) {
+    Map<RunId, Long> heads = new HashMap<>();
+    for (Change change : core.journal()) {
+      heads.put(change.origin(), change.originUsn());
+    }
+    core.pullInBulk(source.core, (firstUsn, backlog) -> {
+      try {
+        directory.flush();
+        directory.layers().deleteMounted();
+        List<LayerExchange.Incoming> layers =
+            Transfers.fetch(source.directory, run -> heads.getOrDefault(run, 0L), directory);
+        directory.layers().mount(layers, firstUsn, firstUsn + backlog.size() - 1).join();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
+  }
+
+  /** Makes at once the writes that the server's timer would make soon. */
+  public void finishChores() {
+    // A new one does not put off the groups that it has looked at lately.
+    new MemberExpiry(directory, writer, core).run();
+    expiry.run();
+  }
+
+  /** A roll call is answered once all servers hold the same changes. */
+  public void answerRollCall(Collection<Server> all) {
+    CompletableFuture<Boolean> asked = core.rollCall;
+    core.rollCall = new CompletableFuture<>();
+    if (all.stream().map(Server::stamps).distinct().count() == 1) {
+      asked.complete(true);
+    } else {
+      var _ = core.rollCall.thenAccept(asked::complete);
+    }
+  }
+
+  private Set<Stamp> stamps() {
+    return core.journal().stream().map(Change::stamp).collect(Collectors.toSet());
+  }
+
+  public void restart() throws IOException {
+    stop();
+    directory.close();
+    open();
+  }
+
+  private void stop() {
+    ldap.dropClients();
+    security.close();
+    writer.close();
+  }
+
+  @Override
+  public void close() {
+    stop();
+    directory.abandon();
+    ldap.close();
+  }
+}
