@@ -1,10 +1,8 @@
 package dev.ratchet.reference;
 
 import static java.lang.Long.parseLong;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import java.util.Optional;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.ratchet.reference.draw.Draw;
 import dev.ratchet.reference.model.Step;
@@ -14,10 +12,19 @@ import dev.ratchet.reference.server.Founding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -86,6 +93,25 @@ class DirectoryModelTest {
     for (Path bug : open()) {
       assumeFalse(numbers("seed (\\d+)", Files.readString(bug)).anyMatch(it -> it == seed));
     }
+    check(seed);
+  }
+
+  static IntStream cores() {
+    return IntStream.range(0, Runtime.getRuntime().availableProcessors());
+  }
+
+  @ParameterizedTest
+  @MethodSource("cores")
+  @EnabledIfSystemProperty(named = "minutes", matches = "[0-9]+")
+  @Timeout(value = 2, unit = TimeUnit.HOURS)
+  void freshHistoriesFitTheModel() {
+    Instant end = Instant.now().plus(Duration.ofMinutes(Long.getLong("minutes")));
+    while (Instant.now().isBefore(end)) {
+      check(ThreadLocalRandom.current().nextLong(1L << 40));
+    }
+  }
+
+  private static void check(long seed) {
     Trial trial = trial(LongStream.of(0, 2 * seed + 1, 2 * seed + 2));
     trial
         .play(Draw.history(seed))

@@ -170,8 +170,7 @@ public final class Draw {
   }
 
   private String entry(List<String> candidates) {
-    List<String> among =
-        candidates.stream().filter(it -> KINDS.contains(Kind.of(it))).toList();
+    List<String> among = candidates.stream().filter(it -> KINDS.contains(Kind.of(it))).toList();
     String lately = recent.get(recent.size() - 1 - dice.below(2));
     if (among.isEmpty() || (among.contains(lately) && dice.oneIn(2))) {
       return among.isEmpty() ? "p1" : lately;

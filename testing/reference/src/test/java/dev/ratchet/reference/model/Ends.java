@@ -62,7 +62,8 @@ final class Ends {
     boolean followsOtherEnd =
         facts.of(end.fact().entry(), End.class).stream()
             .filter(other -> other.fact().member().equals(end.fact().member()))
-            .anyMatch(other -> beginnings.stream().anyMatch(it -> it.hour() >= other.fact().hour()));
+            .anyMatch(
+                other -> beginnings.stream().anyMatch(it -> it.hour() >= other.fact().hour()));
     return removals.isEmpty() && !followsOtherEnd ? Truth.YES : Truth.MAYBE;
   }
 

@@ -1,8 +1,8 @@
 package dev.ratchet.reference.model;
 
-import java.util.Locale;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -31,7 +31,9 @@ public final class Expected {
       String hasChildren = tree.children(entry).isEmpty() ? "FALSE" : "TRUE";
       expect(entry, "hasSubordinates", Truth.YES, List.of(hasChildren));
       for (Attribute attribute : Attribute.values()) {
-        view.values(entry, attribute).values().forEach(cell -> expect(tree, entry, attribute, cell));
+        view.values(entry, attribute)
+            .values()
+            .forEach(cell -> expect(tree, entry, attribute, cell));
       }
       for (String group : tree.entries()) {
         expect(entry, "memberOf", view.holds(group, entry), List.of(tree.dn(group)));
@@ -75,7 +77,8 @@ public final class Expected {
     String first = cell.spellings().getFirst();
     if (Name.isOne(first) && !tree.isInPlace(Name.parse(first).parent())) {
       cell.spellings()
-          .forEach(it -> allowedStarts.add(normal(line(entry, attribute.ldapName, Name.parse(it).rdn()))));
+          .forEach(it ->
+              allowedStarts.add(normal(line(entry, attribute.ldapName, Name.parse(it).rdn()))));
     } else {
       List<String> texts =
           cell.spellings().stream().map(value -> Texts.shown(tree, attribute, value)).toList();
@@ -84,7 +87,8 @@ public final class Expected {
   }
 
   private void expect(String entry, String attribute, Truth truth, List<String> spellings) {
-    List<String> lines = spellings.stream().map(text -> normal(line(entry, attribute, text))).toList();
+    List<String> lines =
+        spellings.stream().map(text -> normal(line(entry, attribute, text))).toList();
     if (truth != Truth.NO) {
       allowed.addAll(lines);
     }

@@ -18,16 +18,17 @@ public final class Model {
 
   /** The entries that every history begins with. They are imported. */
   public static final List<Step> FOUNDING =
-      Step.parseAll("""
-      a add u1 ou=icu,base
-      a add u2 ou=lab,base
-      a add u3 ou=east,u1
-      a add p1 uid=ann,u1 +userPassword=pw1 +mail=x +description=x|y +shadowMax=1
-      a add p2 uid=bob,u1 +userPassword=pw1 +manager=p1 +sshPublicKey=x
-      a add p3 uid=cat,u2 +userPassword=pw2 +displayName=x +seeAlso=uid=dan,u1|p2
-      a add g1 cn=nurses,base +member=p1|p2|uid=dan,u2 +memberUid=x
-      a add g2 cn=staff,u2 +member=g1|p3 +uniqueMember=p1
-      """);
+      Step.parseAll(
+          """
+          a add u1 ou=icu,base
+          a add u2 ou=lab,base
+          a add u3 ou=east,u1
+          a add p1 uid=ann,u1 +userPassword=pw1 +mail=x +description=x|y +shadowMax=1
+          a add p2 uid=bob,u1 +userPassword=pw1 +manager=p1 +sshPublicKey=x
+          a add p3 uid=cat,u2 +userPassword=pw2 +displayName=x +seeAlso=uid=dan,u1|p2
+          a add g1 cn=nurses,base +member=p1|p2|uid=dan,u2 +memberUid=x
+          a add g2 cn=staff,u2 +member=g1|p3 +uniqueMember=p1
+          """);
 
   /** All that decides what a server shows. */
   public record Position(BitSet writes, int hour) {}

@@ -1,6 +1,5 @@
 package dev.ratchet.reference.model;
 
-import java.util.stream.Stream;
 import dev.ratchet.reference.model.Fact.Deleted;
 import dev.ratchet.reference.model.Fact.How;
 import dev.ratchet.reference.model.Fact.LostName;
@@ -13,6 +12,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Judges one update by what its server shows. It throws {@link Refused} or {@link Undecided}. */
 final class Request {

@@ -73,9 +73,7 @@ public final class View {
   }
 
   private static List<String> with(List<String> spellings, String another) {
-    return Stream.concat(spellings.stream(), Stream.of(another))
-        .distinct()
-        .toList();
+    return Stream.concat(spellings.stream(), Stream.of(another)).distinct().toList();
   }
 
   private Truth shows(String target) {

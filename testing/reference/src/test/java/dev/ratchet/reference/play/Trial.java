@@ -56,11 +56,14 @@ public record Trial(Founding founding, Path scratch, List<Style> styles) {
     Trial narrow = alone ? new Trial(founding, scratch, List.of(failure.style)) : this;
     // The step after the failing one can decide how that one is played.
     int length = Math.min(failure.step + 1, failure.history.size());
-    Shrinker.shrink(failure.history.subList(0, length), history -> {
-      Optional<Failure> again = narrow.play(history).filter(it -> it.route().equals(failure.route()));
-      again.ifPresent(found -> last[0] = found);
-      return again.isPresent();
-    });
+    Shrinker.shrink(
+        failure.history.subList(0, length),
+        history -> {
+          Optional<Failure> again =
+              narrow.play(history).filter(it -> it.route().equals(failure.route()));
+          again.ifPresent(found -> last[0] = found);
+          return again.isPresent();
+        });
     return last[0];
   }
 

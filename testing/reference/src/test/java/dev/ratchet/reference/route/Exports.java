@@ -1,23 +1,23 @@
 package dev.ratchet.reference.route;
 
+import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldif.DuplicateValueBehavior;
 import com.unboundid.ldif.LDIFException;
-import java.io.IOException;
-import java.util.ArrayList;
-import dev.ratchet.reference.model.Tree;
-import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldif.LDIFReader;
 import dev.ratchet.interop.exporting.Exporter;
 import dev.ratchet.reference.draw.Dice;
 import dev.ratchet.reference.model.Expected;
+import dev.ratchet.reference.model.Tree;
 import dev.ratchet.reference.server.Client;
 import dev.ratchet.reference.server.Founding;
 import dev.ratchet.reference.server.Mismatch;
 import dev.ratchet.reference.server.Server;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

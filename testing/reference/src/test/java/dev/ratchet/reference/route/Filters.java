@@ -90,7 +90,8 @@ public final class Filters implements Route {
     SearchScope scope = dice.pick(List.of(SearchScope.values()));
     switch (dice.below(4)) {
       case 0 ->
-          search(sight, some.getDN(), scope, Filter.createNOTFilter(equal), it -> !term.matches(it));
+          search(
+              sight, some.getDN(), scope, Filter.createNOTFilter(equal), it -> !term.matches(it));
       case 1 ->
           search(
               sight,
@@ -113,7 +114,8 @@ public final class Filters implements Route {
       grew =
           reached.addAll(
               sight.inBase().stream()
-                  .filter(it -> reached.stream().anyMatch(new Term("memberOf", it.getDN())::matches))
+                  .filter(
+                      it -> reached.stream().anyMatch(new Term("memberOf", it.getDN())::matches))
                   .toList());
     }
     return reached.stream().anyMatch(group::matches);

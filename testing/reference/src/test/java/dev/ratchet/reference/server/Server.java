@@ -9,11 +9,13 @@ import dev.ratchet.ldap.settings.LdapSettings;
 import dev.ratchet.ldap.settings.Limits;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.reference.model.Texts;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.store.StoreSettings;
+import dev.ratchet.write.MemberExpiry;
 import dev.ratchet.write.Pauses;
 import dev.ratchet.write.Writer;
 import dev.ratchet.write.fixture.Sequencer;
@@ -25,15 +27,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collection;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import dev.ratchet.model.Stamp;
-import dev.ratchet.write.MemberExpiry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /** One server, from its LDAP port down to its files. Its clock moves only when it is told to. */
 public final class Server implements AutoCloseable {
@@ -104,17 +104,19 @@ public final class Server implements AutoCloseable {
     for (Change change : core.journal()) {
       heads.put(change.origin(), change.originUsn());
     }
-    core.pullInBulk(source.core, (firstUsn, backlog) -> {
-      try {
-        directory.flush();
-        directory.layers().deleteMounted();
-        List<LayerExchange.Incoming> layers =
-            Transfers.fetch(source.directory, run -> heads.getOrDefault(run, 0L), directory);
-        directory.layers().mount(layers, firstUsn, firstUsn + backlog.size() - 1).join();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    });
+    core.pullInBulk(
+        source.core,
+        (firstUsn, backlog) -> {
+          try {
+            directory.flush();
+            directory.layers().deleteMounted();
+            List<LayerExchange.Incoming> layers =
+                Transfers.fetch(source.directory, run -> heads.getOrDefault(run, 0L), directory);
+            directory.layers().mount(layers, firstUsn, firstUsn + backlog.size() - 1).join();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   /** Makes at once the writes that the server's timer would make soon. */
