@@ -3,6 +3,7 @@ package dev.ratchet.history;
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.history.ValueChange.Form;
 import dev.ratchet.model.Change;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
@@ -12,6 +13,7 @@ import dev.ratchet.security.signin.ServiceKeys;
 import dev.ratchet.state.StoredEnd;
 import dev.ratchet.state.change.ChangeSize;
 import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.KeptValues;
 import dev.ratchet.state.change.Name;
 import dev.ratchet.state.change.Op;
@@ -38,20 +40,23 @@ final class ChangeEvents {
   private final Stamp stamp;
   private final Provenance provenance;
   private final Schema schema;
+  private final boolean isDetailed;
 
   /** By entry. Only a group that is its own member could have two, and its own comes first. */
   private final Map<Long, Event> events = new LinkedHashMap<>();
 
-  private ChangeEvents(Stamp stamp, Provenance provenance, Schema schema) {
+  private ChangeEvents(Stamp stamp, Provenance provenance, Schema schema, int format) {
+    isDetailed = format >= Format.SIXTH;
     this.stamp = stamp;
     this.provenance = provenance;
     this.schema = schema;
   }
 
-  static Collection<Event> of(Change change, Provenance provenance, Schema schema) {
-    ChangeEvents found = new ChangeEvents(change.stamp(), provenance, schema);
+  /** {@code format} is the one that all keepers can read by now. */
+  static Collection<Event> of(Change change, Provenance provenance, Schema schema, int format) {
+    ChangeEvents found = new ChangeEvents(change.stamp(), provenance, schema, format);
     List<Op> ops = Payload.decode(change.payload());
-    provenance.overwritten().forEach(each -> found.edited(ops.get(each.op()), each));
+    provenance.overwritten().forEach(each -> found.edited(ops, each));
     for (Op op : ops) {
       switch (op) {
         case Op.Add add -> found.added(add);
@@ -72,19 +77,41 @@ final class ChangeEvents {
     put(add.id(), Event.Kind.ADD, null, add.name(), values(add, nothing));
   }
 
-  private void edited(Op op, Provenance.Overwritten found) {
+  private void edited(List<Op> ops, Provenance.Overwritten found) {
+    Op op = ops.get(found.op());
     List<ValueChange> values = values(op, found.edits());
     if (op instanceof Op.Rename rename) {
       put(op.id(), Event.Kind.RENAME, found.name(), rename.name(), values);
+    } else if (found.name() instanceof Name old) {
+      put(op.id(), Event.Kind.UNDELETE, old, nameOfReturning(ops, found.op(), old), values);
     } else if (!values.isEmpty()) {
       put(op.id(), Event.Kind.MODIFY, null, null, values);
+    } else if (op.id() == EntryId.CONFIG
+        && !provenance.author().command().subject().isEmpty()
+        && isDetailed) {
+      put(op.id(), Event.Kind.UNDO, null, null, List.of());
     }
+  }
+
+  /** The claim of a name directly follows the undelete, which comes before the edits. */
+  private static Name nameOfReturning(List<Op> ops, int edits, Name old) {
+    int at = edits;
+    while (!(ops.get(at - 1) instanceof Op.Undelete)) {
+      at--;
+    }
+    return ops.get(at) instanceof Op.Rename claim ? claim.name() : old;
   }
 
   private List<ValueChange> values(Op op, List<Prior> priors) {
     Map<String, ValueChange> changes = new LinkedHashMap<>();
     List<Edit> edits = ChangeSize.editsOf(op);
+    Map<String, ValueChange> unchanged = new HashMap<>(0);
     for (Prior prior : priors) {
+      if (!(op instanceof Op.Add)
+          && prior.kind() == Prior.Kind.LISTED
+          && noteAgain(edits.get(prior.edit()), changes, unchanged)) {
+        continue;
+      }
       switch (edits.get(prior.edit())) {
         case Edit.Replace edit -> changes.put(edit.attribute(), replaced(edit, prior));
         case Edit.Restate(String attribute, _, List<byte[]> values, _) ->
@@ -111,6 +138,7 @@ final class ChangeEvents {
     if (provenance.wholeSets().contains(KEYS)) {
       changes.put(KEYS, relisted(new KeptValues.KeptMembers(KEYS, null), changes.get(KEYS)));
     }
+    Map<String, Stamp> places = places(edits, priors);
     List<ValueChange> kept = new ArrayList<>(changes.size());
     changes.forEach((attribute, change) -> {
       AttributeType type = schema.attr(attribute).type();
@@ -122,10 +150,68 @@ final class ChangeEvents {
         kept.add(
             ReadAccess.secret(type)
                 ? new ValueChange(attribute, Form.SECRET, lineageOf(attribute), List.of())
-                : asWritten(type, change));
+                : detailed(
+                    asWritten(type, change), unchanged.get(attribute), places.get(attribute)));
       }
     });
     return kept;
+  }
+
+  /** False unless it is an edit of a single value. */
+  private boolean noteAgain(
+      Edit edit, Map<String, ValueChange> changes, Map<String, ValueChange> unchanged) {
+    Map<String, ValueChange> into =
+        isDetailed && !provenance.author().isServer() ? unchanged : new HashMap<>(1);
+    switch (edit) {
+      case Edit.Value it -> edit(into, it.attribute(), it.value(), it.present());
+      case Edit.MemberName it -> edit(into, it.kind().attribute(), it.value(), it.present());
+      case Edit.Member it ->
+          edit(into, it.kind().attribute(), BoundName.of(it.target()).bytes(), it.present());
+      default -> {
+        return false;
+      }
+    }
+    unchanged.keySet().forEach(attribute -> edited(changes, attribute));
+    return true;
+  }
+
+  /** By attribute, the highest of its edits' stamps, if any is not the change's. */
+  private Map<String, Stamp> places(List<Edit> edits, List<Prior> priors) {
+    Map<String, Stamp> places = new HashMap<>(0);
+    for (Prior prior : priors) {
+      Edit edit = edits.get(prior.edit());
+      Stamp own = edit.stampIn(stamp);
+      String attribute =
+          switch (edit) {
+            case Edit.Value it -> it.attribute();
+            case Edit.Restate it -> it.attribute();
+            case Edit.Member it -> it.kind().attribute();
+            case Edit.MemberName it -> it.kind().attribute();
+            default -> null;
+          };
+      if (attribute != null && !own.equals(stamp)) {
+        places.merge(attribute, own, (one, other) -> one.beats(other) ? one : other);
+      }
+    }
+    return places;
+  }
+
+  private ValueChange detailed(
+      ValueChange change, @Nullable ValueChange unchanged, @Nullable Stamp place) {
+    if (!isDetailed) {
+      return change;
+    }
+    ValueChange again =
+        unchanged == null ? null : asWritten(schema.attr(change.attribute()).type(), unchanged);
+    return new ValueChange(
+        change.attribute(),
+        change.form(),
+        change.before(),
+        change.after(),
+        new ValueChange.Detail(
+            again == null ? List.of() : again.after(),
+            again == null ? List.of() : again.before(),
+            place));
   }
 
   private List<byte[]> lineageOf(String attribute) {
@@ -165,13 +251,16 @@ final class ChangeEvents {
 
   private static void edit(
       Map<String, ValueChange> changes, String attribute, byte[] value, boolean present) {
-    ValueChange change =
-        changes.computeIfAbsent(
-            attribute,
-            _ -> new ValueChange(attribute, Form.EDITED, new ArrayList<>(), new ArrayList<>()));
+    ValueChange change = edited(changes, attribute);
     if (change.form() == Form.EDITED) {
       (present ? change.after() : change.before()).add(value);
     }
+  }
+
+  private static ValueChange edited(Map<String, ValueChange> changes, String attribute) {
+    return changes.computeIfAbsent(
+        attribute,
+        _ -> new ValueChange(attribute, Form.EDITED, new ArrayList<>(), new ArrayList<>()));
   }
 
   private static ValueChange asWritten(AttributeType type, ValueChange change) {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one change did to one entry.
  *
- * @param oldName null unless it is a rename
- * @param newName null unless it is an add or a rename
+ * @param oldName null unless it is a rename, or an undelete with edits
+ * @param newName null unless it is one of those, or an add
  */
 public record Event(
     long entry,
@@ -32,7 +32,12 @@ public record Event(
     DELETE,
     UNDELETE,
     /** It joined or left a group, whose own event says the same. */
-    MEMBERSHIP
+    MEMBERSHIP,
+    /**
+     * An undo begins. Only cn=config has these, from format 6 on. The author's command has the
+     * span.
+     */
+    UNDO
   }
 
   private static final List<Kind> KINDS = List.of(Kind.values());

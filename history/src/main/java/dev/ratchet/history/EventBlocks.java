@@ -6,6 +6,7 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.state.change.EntryId;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -69,6 +70,25 @@ final class EventBlocks {
                 } else if (!visitor.test(Event.readBody(entry, origin, usn, in))) {
                   return false;
                 }
+              }
+              return true;
+            });
+  }
+
+  /** Visits the period's events, run by run. */
+  static void readAll(HistoryFiles files, int period, Consumer<Event> visitor) {
+    var _ =
+        files.scan(
+            EventKeys.start(period),
+            EventKeys.afterEvents(period),
+            false,
+            (key, block) -> {
+              RunId origin = EventKeys.originOfEvents(key);
+              for (ByteReader in = new ByteReader(block); in.hasMore(); ) {
+                long usn = in.varLong();
+                long entry = in.varLong();
+                var _ = in.varInt();
+                visitor.accept(Event.readBody(entry, origin, usn, in));
               }
               return true;
             });

@@ -53,6 +53,15 @@ final class EventKeys {
         .array();
   }
 
+  static byte[] afterEvents(int period) {
+    return ByteBuffer.allocate(HEAD_BYTES).putInt(period).put(OF_ENTRY).array();
+  }
+
+  static RunId originOfEvents(byte[] key) {
+    ByteBuffer in = ByteBuffer.wrap(key);
+    return new RunId(in.getLong(HEAD_BYTES), in.getLong(HEAD_BYTES + Long.BYTES));
+  }
+
   /** It lies before the period's postings of that time, which is taken to be within the period. */
   static byte[] listing(int period, byte index, long id, long millis) {
     return ByteBuffer.allocate(LISTING_BYTES)

@@ -14,6 +14,9 @@ public interface History {
   /** Whether the events of the change with this stamp are recorded. */
   boolean holds(Stamp stamp);
 
+  /** Visits all entries' events from that time on, in no particular order. */
+  void scan(long sinceMillis, Consumer<Event> visitor);
+
   /** Visits the events of all pages, and returns the gaps. */
   default List<Gap> forEach(Query query, Consumer<Event> visitor) {
     for (Page page = page(query); ; page = page(query.after(page))) {

@@ -27,6 +27,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,8 +106,11 @@ public final class HistoryStore implements AutoCloseable {
     return bookmark;
   }
 
-  /** Takes consecutive changes of the journal, of which the last has that USN. */
-  public synchronized void record(List<Change> changes, long lastUsn, Schema schema) {
+  /**
+   * Takes consecutive changes of the journal, of which the last has that USN. {@code format} is the
+   * cluster's.
+   */
+  public synchronized void record(List<Change> changes, long lastUsn, Schema schema, int format) {
     Stretches events = new Stretches();
     PlainOp scratch = new PlainOp();
     for (Change change : changes) {
@@ -121,7 +125,7 @@ public final class HistoryStore implements AutoCloseable {
         continue;
       }
       if (Payload.provenance(change.payload(), scratch) instanceof Provenance provenance) {
-        stretch.addAll(ChangeEvents.of(change, provenance, schema));
+        stretch.addAll(ChangeEvents.of(change, provenance, schema, format));
       } else {
         completeFromMillis = Math.max(completeFromMillis, change.stamp().timeMillis());
       }
@@ -155,6 +159,20 @@ public final class HistoryStore implements AutoCloseable {
     // The gaps are read first, since one may be filled meanwhile.
     List<Gap> known = gaps(query);
     return new PageReader(files, query).read(recent(query.entry()), periods, known);
+  }
+
+  /** See {@link History#scan}. */
+  public void scan(long sinceMillis, Consumer<Event> visitor) {
+    for (int period : periods.tailSet(EventKeys.period(sinceMillis), true)) {
+      EventBlocks.readAll(
+          files,
+          period,
+          event -> {
+            if (event.stamp().timeMillis() >= sinceMillis) {
+              visitor.accept(event);
+            }
+          });
+    }
   }
 
   private synchronized List<Posting> recent(long entry) {

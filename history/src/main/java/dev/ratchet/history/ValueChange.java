@@ -2,13 +2,38 @@ package dev.ratchet.history;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Stamp;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a change did to one attribute. Values are in their stored form, so one that names an entry
  * goes on meaning that entry.
+ *
+ * @param detail null if it was recorded before the cluster had format 6
  */
-public record ValueChange(String attribute, Form form, List<byte[]> before, List<byte[]> after) {
+public record ValueChange(
+    String attribute, Form form, List<byte[]> before, List<byte[]> after, @Nullable Detail detail) {
+  /** What is added to a form's code if the detail is {@link Detail#NONE}, or else follows. */
+  private static final int PLAIN = 8;
+
+  private static final int DETAILED = 16;
+
+  public ValueChange(String attribute, Form form, List<byte[]> before, List<byte[]> after) {
+    this(attribute, form, before, after, null);
+  }
+
+  /**
+   * What the two lists do not show.
+   *
+   * @param addedAgain the values that it added, and that were there already
+   * @param removedAgain those that it removed, and that were not
+   * @param place the stamp by which it merges, if that is not its change's
+   */
+  public record Detail(List<byte[]> addedAgain, List<byte[]> removedAgain, @Nullable Stamp place) {
+    public static final Detail NONE = new Detail(List.of(), List.of(), null);
+  }
+
   /** The order is part of the format. */
   public enum Form {
     /** The lists have only the values that it removed and added. */
@@ -30,15 +55,49 @@ public record ValueChange(String attribute, Form form, List<byte[]> before, List
 
   private static final List<Form> FORMS = List.of(Form.values());
 
+  public List<byte[]> addedAgain() {
+    return detail == null ? List.of() : detail.addedAgain;
+  }
+
+  public List<byte[]> removedAgain() {
+    return detail == null ? List.of() : detail.removedAgain;
+  }
+
   static ValueChange read(ByteReader in) {
+    String attribute = in.text();
+    int code = in.varInt();
     return new ValueChange(
-        in.text(), FORMS.get(in.varInt()), in.list(ByteReader::bytes), in.list(ByteReader::bytes));
+        attribute,
+        FORMS.get(code % PLAIN),
+        in.list(ByteReader::bytes),
+        in.list(ByteReader::bytes),
+        code < PLAIN
+            ? null
+            : code < DETAILED
+                ? Detail.NONE
+                : new Detail(
+                    in.list(ByteReader::bytes),
+                    in.list(ByteReader::bytes),
+                    in.flag() ? Stamp.read(in) : null));
   }
 
   void write(ByteWriter out) {
+    int more = detail == null ? 0 : detail.equals(Detail.NONE) ? PLAIN : DETAILED;
     out.text(attribute)
-        .varLong(FORMS.indexOf(form))
-        .list(before, (value, to) -> to.bytes(value))
-        .list(after, (value, to) -> to.bytes(value));
+        .varLong((long) FORMS.indexOf(form) + more)
+        .list(before, ValueChange::write)
+        .list(after, ValueChange::write);
+    if (detail != null && more == DETAILED) {
+      out.list(detail.addedAgain, ValueChange::write)
+          .list(detail.removedAgain, ValueChange::write)
+          .flag(detail.place != null);
+      if (detail.place != null) {
+        detail.place.write(out);
+      }
+    }
+  }
+
+  private static void write(byte[] value, ByteWriter out) {
+    out.bytes(value);
   }
 }

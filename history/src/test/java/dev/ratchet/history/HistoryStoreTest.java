@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.model.Change;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Schema;
@@ -148,14 +149,18 @@ class HistoryStoreTest {
             .mapToObj(
                 usn -> change(busy, usn, edge - 2000 + usn / 50 + random.nextInt(1500), "title", 4))
             .toList();
-    whole.record(changes, 1, Schema.standard());
+    whole.record(changes, 1, Schema.standard(), Format.NEWEST);
     List<List<Change>> parts =
         new ArrayList<>(changes.stream().gather(Gatherers.windowFixed(37)).toList());
-    behind.record(parts.getLast(), 1, Schema.standard());
+    behind.record(parts.getLast(), 1, Schema.standard(), Format.NEWEST);
     while (behind.wanted() instanceof byte[] wanted) {
       byte[] supplied = whole.supply(wanted);
       Collections.shuffle(parts, random);
-      behind.record(parts.stream().limit(30).flatMap(List::stream).toList(), 1, Schema.standard());
+      behind.record(
+          parts.stream().limit(30).flatMap(List::stream).toList(),
+          1,
+          Schema.standard(),
+          Format.NEWEST);
       assertThat(behind.take(supplied)).isTrue();
     }
     behind.close();
@@ -191,7 +196,7 @@ class HistoryStoreTest {
 
   @Test
   void noSecretIsStored() {
-    behind.record(List.of(change(1, "userPassword")), 1, Schema.standard());
+    behind.record(List.of(change(1, "userPassword")), 1, Schema.standard(), Format.NEWEST);
     assertThat(behind.page(BY_JOB).events().getFirst().values())
         .containsExactly(
             new ValueChange("userPassword", ValueChange.Form.SECRET, List.of(), List.of()));
@@ -237,7 +242,8 @@ class HistoryStoreTest {
     store.record(
         LongStream.rangeClosed(first, last).mapToObj(HistoryStoreTest::change).toList(),
         last,
-        Schema.standard());
+        Schema.standard(),
+        Format.NEWEST);
   }
 
   private static Change change(long usn) {

@@ -209,12 +209,13 @@ final class Attempt implements Write {
 
   /** A delete also ends its entry's memberships, which do not move that entry's USN. */
   private boolean reliesOnMemberships() {
-    return job.update() instanceof ParsedWrite.Delete;
+    return job.update().deletes();
   }
 
   private void requireFresh(Unshown unshown) {
     long touched =
         Math.max(unshown.lastTouched(reads.keys()), unique == null ? 0 : unique.lastRival(unshown));
+    touched = Math.max(touched, operation == null ? 0 : operation.lastRival(unshown));
     for (Entry seen : job.options().unchanged()) {
       if (unshown.modified(seen.id()) instanceof PendingEntry pending) {
         touched = Math.max(touched, pending.lastUsn());
@@ -264,7 +265,7 @@ final class Attempt implements Write {
       }
     }
     if (before != null) {
-      edits = guarded(edits, before, draft);
+      edits = job.guard().complete(edits, before, draft.timeMillis());
     }
     Stamp stamp = new Stamp(version, draft.timeMillis(), draft.run(), draft.usn());
     if (before != null && resolved instanceof ModifyOperation && needsOwner()) {
@@ -370,15 +371,6 @@ final class Attempt implements Write {
       throw Requester.overtaken();
     }
     return swaps ? arrived - 1 : arrived;
-  }
-
-  private List<Edit> guarded(List<Edit> checked, Entry before, Draft draft) {
-    List<Edit> edits = new ArrayList<>(checked.size());
-    for (Edit edit : checked) {
-      edits.add(job.guard().versioned(edit, before, draft.timeMillis()));
-    }
-    edits.addAll(job.guard().ownEdits(before, draft.timeMillis()));
-    return edits;
   }
 
   private byte[] encode(List<Op> ops, long waitedMillis) throws Refusal {

@@ -63,7 +63,7 @@ record ModifyOperation(
       return List.of();
     }
     List<Provenance.Prior> priors =
-        new OldValues(reads).of(Objects.requireNonNull(plan.before()), plan.edits());
+        new OldValues(reads).withUnchanged(Objects.requireNonNull(plan.before()), plan.edits());
     // An edit for each new number follows the planned ones.
     for (int i = 0; i < plan.numbers().size(); i++) {
       priors.add(

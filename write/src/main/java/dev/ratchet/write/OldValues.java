@@ -4,6 +4,7 @@ import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.UrlRemovals;
+import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.AttributeState;
@@ -37,6 +38,15 @@ final class OldValues {
   }
 
   List<Prior> of(Entry before, List<Edit> edits) {
+    return of(before, edits, false);
+  }
+
+  /** For a modify. A value that it only writes again is its author's word on that value too. */
+  List<Prior> withUnchanged(Entry before, List<Edit> edits) {
+    return of(before, edits, reads.stamping().format() >= Format.SIXTH);
+  }
+
+  private List<Prior> of(Entry before, List<Edit> edits, boolean withUnchanged) {
     List<Prior> priors = new ArrayList<>(edits.size());
     Map<String, Set<ByteBuffer>> held = new HashMap<>();
     BiPredicate<String, byte[]> holds =
@@ -64,9 +74,19 @@ final class OldValues {
             edit instanceof Edit.Replace replace
                 ? replaced(i, replace, before)
                 : new Prior(i, Prior.Kind.IMPLIED, List.of()));
+      } else if (withUnchanged && isAskedFor(edit)) {
+        priors.add(new Prior(i, Prior.Kind.LISTED, List.of()));
       }
     }
     return priors;
+  }
+
+  /** The removal of a URL comes with removals of keys, which are no values. */
+  private boolean isAskedFor(Edit edit) {
+    return edit instanceof Edit.Value value
+        ? !reads.idleEdits().contains(edit)
+            && (value.present() || !value.attribute().equals(BoundUrls.ATTR.name()))
+        : edit instanceof Edit.Member || edit instanceof Edit.MemberName;
   }
 
   /** The same notes for edits that were made from the planned ones, some by restating them. */

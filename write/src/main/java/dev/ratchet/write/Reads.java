@@ -43,6 +43,7 @@ final class Reads {
   private boolean copiesValues;
   private final Stamping stamping;
   private final MemberCharge charge;
+  private final Requester requester;
   private final SeenMoves seenMoves;
   private final List<ReadKey> keys = new ArrayList<>(4);
   private final Set<Long> placed = new HashSet<>();
@@ -56,12 +57,20 @@ final class Reads {
       MemberHints hints,
       Stamping stamping,
       Requester requester) {
+    this.requester = requester;
     this.charge = new MemberCharge(requester);
     this.stamping = stamping;
     this.hints = hints;
     seenMoves = new SeenMoves(directory, stamping);
     this.directory = directory;
     this.dynamicGroups = dynamicGroups;
+  }
+
+  /** For one of the entries of a write that has several. It collects its own keys. */
+  Reads forAnotherEntry() {
+    Reads other = new Reads(directory, dynamicGroups, hints, stamping, requester);
+    other.copiesValues = copiesValues;
+    return other;
   }
 
   Directory directory() {

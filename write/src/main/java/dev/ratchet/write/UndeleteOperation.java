@@ -3,17 +3,13 @@ package dev.ratchet.write;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
-import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
-import dev.ratchet.state.AttributeState;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.Name;
 import dev.ratchet.state.change.Op;
@@ -21,7 +17,6 @@ import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.RdnRules;
 import dev.ratchet.write.request.Refusal;
 import dev.ratchet.write.request.WriteGuard;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,21 +26,12 @@ import org.jspecify.annotations.Nullable;
  * conflict's loser stays one. A subtree comes back parents first.
  */
 final class UndeleteOperation implements WriteOperation {
-  private final Directory directory;
-  private final Tombstone tombstone;
-  private final Entry entry;
-  private final List<Op> carried;
-  private final Duration window;
-  private final long lastLeft;
-  private final Name name;
-  private final boolean unrecordedLoser;
-  private final boolean soleName;
-  private final FormerReferences references;
+  private final Revival revival;
   private final List<Edit> numbers = new ArrayList<>(0);
 
   UndeleteOperation(ParsedWrite.Undelete undelete, WriteGuard guard, Reads reads)
       throws LDAPException {
-    directory = reads.directory();
+    Directory directory = reads.directory();
     reads.dependOn(ReadKey.place(undelete.id()));
     Dn dn = undelete.dn();
     String missing = "undelete the parent first";
@@ -59,8 +45,7 @@ final class UndeleteOperation implements WriteOperation {
     if (undelete.dn().rdn().equals(kept.markedRdn())) {
       kept.loseName();
     }
-    tombstone = kept;
-    entry = kept.undeletedAnywhere();
+    Entry entry = kept.undeletedAnywhere();
     boolean sameRdn = directory.schema().isSameName(dn.parent().child(entry.dn().rdn()), dn);
     if (undelete.mayMove() ? entry.marked() && !sameRdn : entry.parentId() != parent || !sameRdn) {
       throw Refusal.of(
@@ -70,31 +55,17 @@ final class UndeleteOperation implements WriteOperation {
     // An orphan keeps its deleted parent, so that it returns there if that is undeleted.
     reads.dependOn(ReadKey.place(kept.name().parent()));
     long above = entry.parentId() == parent ? kept.name().parent() : parent;
-    name =
+    Name name =
         sameRdn
             ? new Name(above, kept.name().rdn(), kept.name().normalizedRdn())
             : RdnRules.of(above, dn.rdn());
-    if (moves()) {
+    if (!name.equals(kept.name())) {
       RdnRules.checkLevels(dn);
     }
-    unrecordedLoser = entry.marked() && !NameRecords.hasDelete(entry.id(), directory);
-    lastLeft = NameRecords.lastLeft(entry.id(), false, directory);
-    carried = kept.carried();
-    // The other half is for the change to reach every server before that purges the tombstone.
-    window = directory.tombstoneLifetime().dividedBy(2);
     guard.allow(entry);
-    if (directory.published().anomalies().hidden().hides(entry.id())) {
-      throw Refusal.of(ResultCode.BUSY, BusyEntryException.BEING_DELETED);
-    }
-    reads.requireFree(entry.uuid());
+    Revival.requireGone(entry, reads);
     reads.requireFree(dn, name, entry.id());
-    Rdn rdn = Rdn.of(name.rdn());
-    soleName =
-        !entry.marked() && moves() && reads.requireNoLookAlike(name.parent(), rdn, entry.id());
-    if (!entry.marked() && !moves()) {
-      reads.requireNoRivalLookAlike(name.parent(), rdn, entry.id());
-    }
-    references = new FormerReferences(entry, directory);
+    revival = new Revival(kept, entry, name, reads);
     for (PosixNumber number : PosixNumber.ALL) {
       if (number.appliesTo(entry.values(Types.OBJECT_CLASS.attr()), directory.schema())
           && entry.first(number.type().attr()) instanceof byte[] value) {
@@ -106,12 +77,10 @@ final class UndeleteOperation implements WriteOperation {
         for (byte[] wanted : values) {
           reads.requireFree(number, wanted, entry.id());
         }
-        // Written again, so that writes behind this one in the tail see that it is taken. With the
-        // lowest version it overwrites nothing that another server has saved.
         numbers.add(
             undelete.numbers().containsKey(attr)
                 ? new Edit.Replace(attr.name(), values)
-                : new Edit.Restate(attr.name(), 0, entry.values(attr)));
+                : revival.keeping(number));
       }
     }
   }
@@ -123,50 +92,22 @@ final class UndeleteOperation implements WriteOperation {
 
   @Override
   public Plan plan(@Nullable Entry current, @Nullable PendingEntry pending) {
-    long version = Math.max(entry.nameStamp().version(), references.seenVersion());
-    for (AttributeState attribute : entry.state().attributes()) {
-      version = Math.max(version, attribute.version());
-    }
-    return NameRecords.taking(name, new Plan(entry, numbers, List.of(), version), directory);
+    return revival.plan(numbers);
   }
 
   @Override
   public long versionToPass() {
-    return lastLeft;
+    return revival.versionToPass();
   }
 
   @Override
   public List<Op> ops(List<Edit> edits, Write.Draft draft, long number) throws Refusal {
-    long ageMillis = draft.timeMillis() - tombstone.deletions().getFirst().stamp().timeMillis();
-    if (ageMillis > window.toMillis()) {
-      throw Refusal.of(ResultCode.UNWILLING_TO_PERFORM, RecycleBin.OUT_OF_REACH);
-    }
-    List<Op> ops = new ArrayList<>(tombstone.undeletion(name));
-    ops.addAll(carried);
-    if (!edits.isEmpty()) {
-      ops.add(new Op.Modify(entry.id(), edits));
-    }
-    ops.addAll(references.ops());
-    ops.add(new Op.HeldName(entry.id(), name, 0, Op.HeldName.Event.RETURN));
-    long since = entry.nameStamp().version();
-    if (unrecordedLoser) {
-      ops.add(new Op.HeldName(entry.id(), entry.name(), since, Op.HeldName.Event.NO_HOLDER));
-    }
-    if (moves() && !entry.marked()) {
-      ops.add(new Op.HeldName(entry.id(), name, since, Op.HeldName.Event.TAKE));
-    }
-    if (soleName) {
-      ops.add(new Op.HeldName(entry.id(), name, 0, Op.HeldName.Event.SOLE_NAME));
-    }
-    return ops;
+    revival.requireWithinReach(draft.timeMillis());
+    return revival.ops(edits);
   }
 
   @Override
   public List<Op> stamped(List<Op> ops, Stamp stamp) {
-    return moves() && entry.marked() ? NameRecords.asLoser(ops, name, stamp) : ops;
-  }
-
-  private boolean moves() {
-    return !name.equals(tombstone.name());
+    return revival.stamped(ops, stamp);
   }
 }

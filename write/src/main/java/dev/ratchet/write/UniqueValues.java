@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,14 +36,14 @@ import org.jspecify.annotations.Nullable;
  * The values of unique attributes that one write gives its entry, which no other entry may have.
  */
 final class UniqueValues {
-  private record Claim(AttributeType type, ByteBuffer prepared) {
-    static Claim of(AttributeType type, byte[] value) {
-      return new Claim(type, ByteBuffer.wrap(type.prepare(value)));
+  private record Value(AttributeType type, ByteBuffer prepared) {
+    static Value of(AttributeType type, byte[] value) {
+      return new Value(type, ByteBuffer.wrap(type.prepare(value)));
     }
   }
 
   /** An entry that has shown the name all along, and now stores it, only must be the first to. */
-  private record Lookup(Claim claim, ValueSource source, boolean shownBefore) {
+  private record Lookup(Value claim, ValueSource source, boolean shownBefore) {
     boolean isRival(Entry other) {
       return shownBefore
           ? ValueSource.of(other, claim.type) == ValueSource.STORED
@@ -52,7 +53,7 @@ final class UniqueValues {
 
   private final Directory directory;
   private final Set<AttributeType> types;
-  private final Set<Claim> claims = new HashSet<>(0);
+  private final Set<Value> claims = new HashSet<>(0);
   private final Map<Lookup, long[]> holders = new HashMap<>(0);
   private final Dn dn;
   private long self = EntryId.NONE;
@@ -62,6 +63,18 @@ final class UniqueValues {
     this.dn = dn;
     this.directory = directory;
     this.types = types;
+  }
+
+  /** For claims that have been checked against the applied entries in another way. */
+  static UniqueValues claimedBy(Directory directory, List<Claim> gains) {
+    List<Claim> byRule = gains.stream().filter(gain -> gain.number() == null).toList();
+    UniqueValues unique =
+        new UniqueValues(
+            directory,
+            byRule.stream().map(gain -> gain.key().type()).collect(Collectors.toSet()),
+            directory.base());
+    byRule.forEach(gain -> unique.claims.add(Value.of(gain.key().type(), gain.value())));
+    return unique;
   }
 
   /**
@@ -76,11 +89,11 @@ final class UniqueValues {
     if (types.isEmpty()) {
       return;
     }
-    Map<Claim, byte[]> given = new HashMap<>(0);
+    Map<Value, byte[]> given = new HashMap<>(0);
     BiConsumer<AttributeType, byte[]> gives =
         (type, value) -> {
           if (types.contains(type)) {
-            given.put(Claim.of(type, value), value);
+            given.put(Value.of(type, value), value);
           }
         };
     forEachGiven(plan.edits(), gives);
@@ -136,7 +149,7 @@ final class UniqueValues {
   /** The same for a value that the server is about to choose. */
   long lastClaim(AttributeType type, byte[] value, Unshown unshown) {
     return types.contains(type)
-        ? unshown.lastWith(op -> mayGive(ChangeSize.editsOf(op)).contains(Claim.of(type, value)))
+        ? unshown.lastWith(op -> mayGive(ChangeSize.editsOf(op)).contains(Value.of(type, value)))
         : 0;
   }
 
@@ -152,8 +165,8 @@ final class UniqueValues {
   }
 
   /** Another entry's edits do not say which attribute its sign-in names come from. */
-  private Set<Claim> mayGive(List<Edit> edits) {
-    Set<Claim> given = new HashSet<>(0);
+  private Set<Value> mayGive(List<Edit> edits) {
+    Set<Value> given = new HashSet<>(0);
     forEachGiven(
         edits,
         (written, value) -> {
@@ -163,7 +176,7 @@ final class UniqueValues {
                     ? value
                     : SignInNames.from(written, value, type, directory.base());
             if (shown != null) {
-              given.add(Claim.of(type, shown));
+              given.add(Value.of(type, shown));
             }
           }
         });
@@ -186,7 +199,7 @@ final class UniqueValues {
         .anyMatch(name -> sought.test(directory.schema().attr(name).type()));
   }
 
-  private static @Nullable String attributeOf(Edit edit) {
+  static @Nullable String attributeOf(Edit edit) {
     return switch (edit) {
       case Edit.Replace it -> it.attribute();
       case Edit.Restate it -> it.attribute();

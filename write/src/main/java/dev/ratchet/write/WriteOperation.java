@@ -60,6 +60,11 @@ interface WriteOperation {
     return 0;
   }
 
+  /** The last unshown change that may outdate checks which no key stands for, or 0. */
+  default long lastRival(Unshown unshown) {
+    return 0;
+  }
+
   /** False for a step of a tree delete that leaves the target for a later one. */
   default boolean last() {
     return true;

@@ -14,6 +14,7 @@ import dev.ratchet.model.Stamp;
 import dev.ratchet.state.change.EntryId;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +40,11 @@ class EntryUsesTest extends UndoFixture {
           public Page page(Query query) {
             historyReads += query.cursor().isEmpty() ? 1 : 0;
             return history.page(query);
+          }
+
+          @Override
+          public void scan(long sinceMillis, Consumer<Event> visitor) {
+            history.scan(sinceMillis, visitor);
           }
 
           @Override

@@ -11,6 +11,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.history.Event;
 import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
 import dev.ratchet.history.Page;
@@ -38,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +61,7 @@ abstract class UndoFixture extends TwoStores {
   long millisBetweenWrites = 1000;
   final AtomicBoolean refusesNextWrite = new AtomicBoolean();
   boolean records = true;
+  boolean skipsNextChange;
   boolean heardEverySite = true;
 
   final History history =
@@ -69,15 +72,25 @@ abstract class UndoFixture extends TwoStores {
           int from = (int) store.bookmark().usn();
           // Here a conditional write has the USN of its intent, and would pass for recorded.
           List<Change> fresh =
-              journal.stream().skip(from).filter(change -> !change.control()).toList();
+              journal.stream()
+                  .skip(from)
+                  .filter(change -> !change.control())
+                  .skip(skipsNextChange ? 1 : 0)
+                  .toList();
           if (records && !fresh.isEmpty()) {
-            store.record(fresh, journal.size(), east.directory.schema());
+            store.record(fresh, journal.size(), east.directory.schema(), east.core.format());
+            skipsNextChange = false;
           }
         }
 
         @Override
         public Page page(Query query) {
           return store.page(query);
+        }
+
+        @Override
+        public void scan(long sinceMillis, Consumer<Event> visitor) {
+          store.scan(sinceMillis, visitor);
         }
 
         @Override

@@ -21,7 +21,7 @@ final class JournalFollower {
   /** Each run's last change, when the journal ended at that USN. */
   private record Heads(Map<RunId, Long> ofRuns, long tick, long lastUsn, long millis) {}
 
-  private record Step(long afterUsn, ChangeBlock block) {}
+  private record Step(long afterUsn, ChangeBlock block, int format) {}
 
   private final HistoryService.Ports run;
   private final HistoryStore store;
@@ -56,7 +56,7 @@ final class JournalFollower {
     Step step = read(usn, untilUsn);
     usn = step.afterUsn + step.block.count();
     if (step.block.count() > 0) {
-      store.record(step.block.changes(), usn, run.directory().schema());
+      store.record(step.block.changes(), usn, run.directory().schema(), step.format);
     } else {
       passedOverUsn = usn;
     }
@@ -67,19 +67,20 @@ final class JournalFollower {
   /** It passes over what the journal does not hold. A packed block is unpacked by the caller. */
   private Step read(long afterUsn, long untilUsn) {
     Journal journal = run.journal();
-    return run.ask(_ -> {
+    return run.ask(replica -> {
       if (afterUsn < journal.trimmedUsn()) {
-        return new Step(journal.trimmedUsn(), new PlainChanges(List.of()));
+        return new Step(journal.trimmedUsn(), new PlainChanges(List.of()), replica.format());
       }
       if (journal.mountHolding(afterUsn + 1) instanceof Mount.Placed placed) {
-        return new Step(placed.lastUsn(), new PlainChanges(List.of()));
+        return new Step(placed.lastUsn(), new PlainChanges(List.of()), replica.format());
       }
       ChangeBlock packed = journal.packedAfter(afterUsn);
       return new Step(
           afterUsn,
           packed != null && afterUsn + packed.count() <= untilUsn
               ? packed
-              : new PlainChanges(journal.read(afterUsn, untilUsn, STEP_WEIGHT)));
+              : new PlainChanges(journal.read(afterUsn, untilUsn, STEP_WEIGHT)),
+          replica.format());
     });
   }
 

@@ -1,5 +1,6 @@
 package dev.ratchet.server.history;
 
+import dev.ratchet.history.Event;
 import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
 import dev.ratchet.history.Page;
@@ -9,6 +10,7 @@ import dev.ratchet.store.StoreClosedException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** This server's own history, while it is one of the {@link Keepers}. Safe for any thread. */
@@ -98,6 +100,11 @@ final class Keeper implements History {
   @Override
   public Page page(Query query) {
     return store.page(query);
+  }
+
+  @Override
+  public void scan(long sinceMillis, Consumer<Event> visitor) {
+    store.scan(sinceMillis, visitor);
   }
 
   @Override

@@ -52,6 +52,7 @@ public record Provenance(
        * It follows from the edit: a single value was the other way, or a replace changed nothing.
        */
       IMPLIED,
+      /** From format 6 on, an edit of a single value that was that way already lists none. */
       LISTED,
       /** The values are secret, or too large. */
       WITHHELD

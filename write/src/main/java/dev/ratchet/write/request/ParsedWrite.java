@@ -30,6 +30,10 @@ public sealed interface ParsedWrite {
     return List.of();
   }
 
+  default boolean deletes() {
+    return this instanceof Delete;
+  }
+
   /**
    * The mods include the naming values, whether or not the client gave them.
    *

@@ -8,6 +8,7 @@ import dev.ratchet.schema.FilterTarget;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.EntryId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,21 @@ public interface WriteGuard {
    */
   default List<Edit> ownEdits(Entry current, long timeMillis) {
     return List.of();
+  }
+
+  /** A modify's checked edits as they go into its change. */
+  default List<Edit> complete(List<Edit> checked, Entry current, long timeMillis) {
+    List<Edit> edits = new ArrayList<>(checked.size());
+    for (Edit edit : checked) {
+      edits.add(versioned(edit, current, timeMillis));
+    }
+    edits.addAll(ownEdits(current, timeMillis));
+    return edits;
+  }
+
+  /** The guard of one entry of a write that has several. */
+  default WriteGuard forPart(ParsedWrite part) throws LDAPException {
+    return this;
   }
 
   /**
