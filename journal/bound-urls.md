@@ -16,7 +16,7 @@ So exports need nothing more. `undo` and `recover` read the bound forms, and the
 A DN value ends with its entry. A name in a URL passes to the next holder instead, since a unit that is deleted and loaded again would leave the group empty for good.
 
 Under 0.6.0 a site may have renamed a unit and given its name to a new one, which the group then meant. The upgrade must not undo that.
-So the first rename under format 5 says so in its change, and plain text follows no earlier one. That also keeps all servers alike during the upgrade.
+So the first rename or delete under format 5 says so in its change, and plain text follows no earlier one. That also keeps all servers alike during the upgrade.
 
 ## Deletes
 

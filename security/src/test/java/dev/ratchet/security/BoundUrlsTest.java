@@ -1,5 +1,8 @@
 package dev.ratchet.security;
 
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.Op;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.CAT;
@@ -232,6 +235,22 @@ class BoundUrlsTest extends TwoServers {
     assertAfterHeal(respelled, 2);
     write(other, rename(ICU, "ou=ward", null));
     assertAfterHeal(url(WARD), 2);
+  }
+
+  @Test
+  void aPlainUrlReturnsToADeletedBaseFromTheUnitThatTookItsName() {
+    write(server, "dn: " + GROUP + "|objectClass: groupOfURLs");
+    server.core.originate(
+        new Op.Modify(
+            server.entry(GROUP).id(),
+            List.of(new Edit.Replace("memberURL", List.of(url(LAB).getBytes(UTF_8))))));
+    long lab = server.entry(LAB).id();
+    write(server, delete(CAT), delete(LAB), rename(ICU, "ou=lab", null));
+    assertAfterHeal(url(LAB), 2);
+    write(server, rename(LAB, "ou=icu", null));
+    pass(1000);
+    assertThat(server.undelete(LAB, lab).join().saved()).isTrue();
+    assertAfterHeal(url(LAB), 0);
   }
 
   @Test

@@ -23,6 +23,7 @@ final class Deletes {
   private final List<Op> ops = new ArrayList<>();
   private final IdSet deleted = new IdSet();
   private final NameRecords records;
+  private List<Op> first = List.of();
 
   /** {@code tree} is the stamp of the large tree delete that they carry out, if any. */
   Deletes(Reads reads, long author, @Nullable Stamp tree) {
@@ -42,6 +43,9 @@ final class Deletes {
 
   /** A conflict's loser stays one, in the bin and between the steps of a tree delete. */
   void add(Entry entry) {
+    if (records.ops().isEmpty()) {
+      first = NameRecords.ifFirstMove(entry, reads);
+    }
     add(entry.id());
     ops.addAll(reads.marksForFreeing(entry));
     if (entry.conflicted() && !entry.marked() && !holdsGivenName(entry)) {
@@ -68,6 +72,6 @@ final class Deletes {
   }
 
   List<Op> ops() {
-    return Stream.concat(ops.stream(), records.ops().stream()).toList();
+    return Stream.of(ops, records.ops(), first).flatMap(List::stream).toList();
   }
 }

@@ -96,9 +96,14 @@ final class NameRecords {
     return new FormerNames(reads.directory().published().store()).firstAdd() == Long.MAX_VALUE;
   }
 
-  /** The same for a rename and format 5, from which on the names in plain URLs follow renames. */
-  static boolean isFirstRename(Reads reads) {
-    return new FormerNames(reads.directory().published().store()).firstRename() == Long.MAX_VALUE;
+  /**
+   * The record that a rename or a delete needs if it is the first under format 5. A plain URL means
+   * the entries that hold its names just before that.
+   */
+  static List<Op> ifFirstMove(Entry entry, Reads reads) {
+    return new FormerNames(reads.directory().published().store()).firstRename() == Long.MAX_VALUE
+        ? List.of(new Op.HeldName(entry.id(), entry.name(), 0, Op.HeldName.Event.FIRST_RENAME))
+        : List.of();
   }
 
   List<Op> ops() {

@@ -158,9 +158,7 @@ final class RenameOperation implements WriteOperation {
     if (soleName) {
       ops.add(new Op.HeldName(target.id(), name, 0, Op.HeldName.Event.SOLE_NAME));
     }
-    if (NameRecords.isFirstRename(reads)) {
-      ops.add(new Op.HeldName(target.id(), name, 0, Op.HeldName.Event.FIRST_RENAME));
-    }
+    ops.addAll(NameRecords.ifFirstMove(target, reads));
     return ops;
   }
 }

@@ -172,7 +172,7 @@ public final class FormerNames {
     return first(FIRST_ADDS);
   }
 
-  /** The same for the first rename under format 5. */
+  /** The same for the first rename or delete that was recorded as such under format 5. */
   public long firstRename() {
     return first(FIRST_RENAMES);
   }

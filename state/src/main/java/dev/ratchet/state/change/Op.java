@@ -120,7 +120,7 @@ public sealed interface Op {
       MEMBERS_FOLLOW,
       /** This change carries the last of them. */
       MEMBERS_END,
-      /** It is renamed by a server that knows of no earlier rename under format 5. */
+      /** It is renamed or deleted by a server that knows of no earlier such record. */
       FIRST_RENAME
     }
   }
