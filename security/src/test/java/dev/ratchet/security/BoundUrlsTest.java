@@ -1,8 +1,5 @@
 package dev.ratchet.security;
 
-import dev.ratchet.state.change.Edit;
-import dev.ratchet.state.change.Op;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.CAT;
@@ -12,6 +9,7 @@ import static dev.ratchet.write.fixture.WritableStore.modify;
 import static dev.ratchet.write.fixture.WritableStore.person;
 import static dev.ratchet.write.fixture.WritableStore.rename;
 import static dev.ratchet.write.fixture.WritableStore.unit;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.entry.Attribute;
@@ -19,6 +17,8 @@ import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.model.Format;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.StampedValues;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.Op;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;

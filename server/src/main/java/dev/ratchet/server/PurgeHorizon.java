@@ -9,6 +9,7 @@ import dev.ratchet.platform.Periodic;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.server.config.Setting;
+import dev.ratchet.server.setup.Setup;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How far one run may purge tombstones. A purge cannot be undone, and an undelete that comes after
- * it finds nothing. So it rests on no single clock, and waits for the undeletes of every server.
+ * it finds nothing. So it rests on no single clock, and waits for the undeletes of every server, by
+ * the longest lifetime that any of them has published.
  */
 final class PurgeHorizon {
   private static final Duration TICK = Duration.ofMillis(500);
@@ -81,13 +83,22 @@ final class PurgeHorizon {
 
   private boolean review(PeerNetwork network, ReplicaHandle replica) {
     // Safety rule: purge-by-all.
-    OptionalLong clock = earliestClock(network);
+    ReplicaStatus status =
+        server.ask(Optional.of(run), Replica::status).exceptionally(_ -> null).join();
+    if (status == null || status.state() != ReplicaStatus.State.SERVING) {
+      return false;
+    }
+    OptionalLong clock = earliestClock(network, status);
     if (clock.isEmpty()) {
       return false;
     }
-    long expired = clock.getAsLong() - lifetimeSeconds;
+    long longest =
+        status.servers().stream()
+            .flatMapToLong(each -> Setup.tombstoneSecondsIn(each.details()).stream())
+            .reduce(lifetimeSeconds, Math::max);
+    long expired = clock.getAsLong() - longest;
     // A server that stays away must not keep deleted people's hashes on every disk for good.
-    allow(expired - lifetimeSeconds);
+    allow(expired - longest);
     if (rollCall == null || rollCall.isDone()) {
       CompletableFuture<Boolean> answered = new CompletableFuture<>();
       var _ = answered.thenAccept(all -> allow(all ? expired : 0));
@@ -102,13 +113,12 @@ final class PurgeHorizon {
   }
 
   /** Of this server, the voters and its links. Empty unless another has answered. */
-  private OptionalLong earliestClock(PeerNetwork network) {
+  private OptionalLong earliestClock(PeerNetwork network, ReplicaStatus status) {
     List<CompletableFuture<byte[]>> answers =
-        server
-            .ask(Optional.of(run), PurgeHorizon::whomToAsk)
-            .exceptionally(_ -> List.of())
-            .join()
-            .stream()
+        Stream.concat(
+                status.voters().stream(),
+                status.links().stream().map(ReplicaStatus.LinkStatus::address))
+            .distinct()
             .filter(address -> !address.equals(server.config().address()))
             .map(address ->
                 network
@@ -121,17 +131,6 @@ final class PurgeHorizon {
         .filter(answer -> answer.length > 0)
         .mapToLong(answer -> Math.min(new ByteReader(answer).varLong(), nowSeconds()))
         .min();
-  }
-
-  private static List<String> whomToAsk(Replica replica) {
-    ReplicaStatus status = replica.status();
-    return status.state() != ReplicaStatus.State.SERVING
-        ? List.of()
-        : Stream.concat(
-                status.voters().stream(),
-                status.links().stream().map(ReplicaStatus.LinkStatus::address))
-            .distinct()
-            .toList();
   }
 
   private static long nowSeconds() {

@@ -4,6 +4,8 @@ import static dev.ratchet.system.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -33,6 +35,21 @@ class PurgeTest {
     cluster.startWithClock("s1", "+200d");
 
     assertThat(timeToPurge("s1")).isGreaterThan(Duration.ofSeconds(24));
+  }
+
+  @Test
+  void aPurgeGoesByTheLongestLifetimeOfAnyServer() throws IOException {
+    cluster = Cluster.up("--set", "tombstone-lifetime=2s");
+    cluster.lab().stop(List.of("s2"));
+    Path config = cluster.lab().server("s2").config();
+    Files.writeString(
+        config, Files.readString(config).replaceAll("(tombstone-lifetime.*)2s", "$112s"));
+    cluster.lab().start(List.of("s2"));
+    cluster.awaitServing("s2");
+    eventually(() -> cluster.modify("s2", People.add("leaver")).ok());
+    delete();
+
+    assertThat(timeToPurge("s0")).isGreaterThan(Duration.ofSeconds(11));
   }
 
   private void delete() {

@@ -1,5 +1,6 @@
 package dev.ratchet.write;
 
+import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.EndedMembers;
@@ -12,9 +13,11 @@ import dev.ratchet.schema.Times;
 import dev.ratchet.state.GroupEnds;
 import dev.ratchet.state.StoredEnd;
 import dev.ratchet.store.StoreClosedException;
+import dev.ratchet.write.request.WriteResult;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -25,7 +28,14 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class MemberExpiry implements Runnable {
   public static final long PERIOD_MILLIS = 100;
 
-  private static final System.Logger LOG = System.getLogger(MemberExpiry.class.getName());
+  /** These refusals are no fault of the group's. */
+  private static final Set<ResultCode> PASSING =
+      Set.of(
+          ResultCode.BUSY,
+          ResultCode.UNAVAILABLE,
+          ResultCode.TIME_LIMIT_EXCEEDED,
+          ResultCode.NO_SUCH_OBJECT);
+
   private static final long RETRY_MILLIS = 2000;
 
   /** An entry's add or undelete can bring a member whose time is up, and leave its group alone. */
@@ -38,6 +48,8 @@ public final class MemberExpiry implements Runnable {
   private final Writer writer;
   private final ReplicaHandle replica;
   private final SpentEnds spent;
+  private final GroupFailures failedReviews = new GroupFailures();
+  private final GroupFailures failedWrites = new GroupFailures();
 
   /** By each group's ID, the time before which no write to it is begun. */
   private final Map<Long, Long> heldUntil = new ConcurrentHashMap<>();
@@ -58,6 +70,7 @@ public final class MemberExpiry implements Runnable {
     spent = new SpentEnds(writer, replica, 10 * patienceMillis);
   }
 
+  /** Throws for as long as a group keeps failing, but only after it has done the others. */
   @Override
   public void run() {
     try {
@@ -67,21 +80,25 @@ public final class MemberExpiry implements Runnable {
       TimedGroups groups = EndedMembers.of(directory.published());
       reviewed.keySet().retainAll(groups.ids());
       for (long id : groups.ids()) {
-        GroupEnds ends = groups.endsOf(id);
-        long now = replica.timeMillis();
-        if (heldUntil.getOrDefault(id, 0L) <= now
-            && !ends.isEmpty()
-            && !isReviewed(id, ends, now)
-            && replica.isCurrent()
-            && directory.get(id) instanceof Entry group) {
-          review(group, ends, now);
-        }
+        failedReviews.attempt(id, () -> reviewIfDue(id, groups.endsOf(id)));
       }
       var _ = spent.run(groups);
+      for (GroupFailures failures : List.of(failedReviews, failedWrites, spent.failures)) {
+        failures.requireNone(groups.ids());
+      }
     } catch (StoreClosedException runEnded) {
       // The next run goes on.
-    } catch (RuntimeException e) {
-      LOG.log(System.Logger.Level.ERROR, "could not remove members whose time is up", e);
+    }
+  }
+
+  private void reviewIfDue(long id, GroupEnds ends) {
+    long now = replica.timeMillis();
+    if (heldUntil.getOrDefault(id, 0L) <= now
+        && !ends.isEmpty()
+        && !isReviewed(id, ends, now)
+        && replica.isCurrent()
+        && directory.get(id) instanceof Entry group) {
+      review(group, ends, now);
     }
   }
 
@@ -107,20 +124,24 @@ public final class MemberExpiry implements Runnable {
             .mapToLong(end -> end.end().millis() + (wasWrittenHere(end) ? 0 : patienceMillis))
             .reduce(now + REVIEW_MILLIS, Math::min);
     if (due > now) {
+      failedWrites.clear(group.id());
       reviewed.put(group.id(), new Reviewed(ends, ends.countUpTo(now), due));
       return;
     }
+    var write = new EndChore(EndChore.Step.ANNOUNCE, come).start(group, writer);
     heldUntil.put(group.id(), Times.NEVER);
-    var _ =
-        new EndChore(EndChore.Step.ANNOUNCE, come)
-            .start(group, writer)
-            .thenAccept(result ->
-                heldUntil.compute(
-                    group.id(),
-                    (_, _) ->
-                        result.saved() || result.code().equals(ResultCode.ASSERTION_FAILED)
-                            ? null
-                            : replica.timeMillis() + RETRY_MILLIS));
+    var _ = write.thenAccept(result -> written(group.id(), result));
+  }
+
+  private void written(long group, WriteResult result) {
+    if (result.saved() || result.code().equals(ResultCode.ASSERTION_FAILED)) {
+      failedWrites.clear(group);
+      heldUntil.remove(group);
+      return;
+    } else if (!PASSING.contains(result.code())) {
+      failedWrites.note(group, new LDAPException(result.code(), result.message()));
+    }
+    heldUntil.put(group, replica.timeMillis() + RETRY_MILLIS);
   }
 
   private boolean wasWrittenHere(StoredEnd end) {

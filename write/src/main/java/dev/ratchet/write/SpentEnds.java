@@ -36,6 +36,8 @@ final class SpentEnds {
 
   private static final long CLEAN_FOR_MILLIS = Duration.ofHours(1).toMillis();
 
+  final GroupFailures failures = new GroupFailures();
+
   private final Directory directory;
   private final Writer writer;
   private final ReplicaHandle replica;
@@ -85,34 +87,41 @@ final class SpentEnds {
 
   private Map<Spent, StoredEnd> find(TimedGroups groups, long now) {
     Map<Spent, StoredEnd> all = new HashMap<>();
-    ShownEnds reader = new ShownEnds(new EntryFinder(directory.published()));
     clean.keySet().retainAll(groups.ids());
     for (long id : groups.ids()) {
-      GroupEnds ends = groups.endsOf(id);
-      if (!(clean.get(id) instanceof Clean last && last.ends.equals(ends) && now < last.untilMillis)
-          && directory.get(id) instanceof Entry group) {
-        int before = all.size();
-        for (StoredEnd end : ends.all()) {
-          Entry member = reader.memberOf(end);
-          if (!reader.hasMembership(group, end) || (member == null && isPastUndelete(end, now))) {
-            all.put(spent(group, end, member, EndChore.Step.DISCARD_ENDS), end);
-          } else if (member != null && ends.hasReceipt(end)) {
-            all.put(spent(group, end, member, EndChore.Step.DISCARD_MEMBERS), end);
-          }
-        }
-        if (all.size() == before) {
-          clean.put(id, new Clean(ends, now + CLEAN_FOR_MILLIS));
-        }
-      }
+      failures.attempt(id, () -> find(id, groups.endsOf(id), now, all));
     }
     return all;
   }
 
+  private void find(long id, GroupEnds ends, long now, Map<Spent, StoredEnd> all) {
+    if ((clean.get(id) instanceof Clean last && last.ends.equals(ends) && now < last.untilMillis)
+        || !(directory.get(id) instanceof Entry group)) {
+      return;
+    }
+    ShownEnds reader = new ShownEnds(new EntryFinder(directory.published()));
+    int before = all.size();
+    for (StoredEnd end : ends.all()) {
+      Entry member = reader.memberOf(end);
+      if (!reader.hasMembership(group, end)
+          || (member == null && isPastUndelete(end, reader, now))) {
+        all.put(spent(group, end, member, EndChore.Step.DISCARD_ENDS), end);
+      } else if (member != null && ends.hasReceipt(end)) {
+        all.put(spent(group, end, member, EndChore.Step.DISCARD_MEMBERS), end);
+      }
+    }
+    if (all.size() == before) {
+      clean.put(id, new Clean(ends, now + CLEAN_FOR_MILLIS));
+    }
+  }
+
   /**
    * A deleted member keeps its end for as long as an undelete could bring it back into the group.
+   * Only its purge shows that no server would make one.
    */
-  private boolean isPastUndelete(StoredEnd end, long now) {
-    return end.moment() + 2 * directory.tombstoneLifetime().toMillis() <= now;
+  private boolean isPastUndelete(StoredEnd end, ShownEnds reader, long now) {
+    return end.moment() + 2 * directory.tombstoneLifetime().toMillis() <= now
+        && !reader.hasTombstone(end);
   }
 
   private static Spent spent(

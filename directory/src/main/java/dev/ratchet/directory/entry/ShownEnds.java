@@ -106,13 +106,21 @@ public record ShownEnds(EntryFinder lookup) {
     if (memberOf(end) instanceof Entry member) {
       return end.countsFor(group.id(), member.state()) && storedAs(group, member) != null;
     }
+    return recordsOf(end)
+        .allMatch(deleted -> end.countsFor(group.id(), deleted) && !hadLeft(deleted, group));
+  }
+
+  /** For the end of a deleted member. */
+  public boolean hasTombstone(StoredEnd end) {
+    return recordsOf(end).anyMatch(EntryState::whole);
+  }
+
+  private Stream<EntryState> recordsOf(StoredEnd end) {
     long[] ids =
         end.memberId() == EntryId.NONE
             ? lookup.published().store().termHead(Keys.uuidTerm(end.end().member()))
             : new long[] {end.memberId()};
-    return Arrays.stream(ids)
-        .mapToObj(this::liveOrDeleted)
-        .allMatch(deleted -> end.countsFor(group.id(), deleted) && !hadLeft(deleted, group));
+    return Arrays.stream(ids).mapToObj(this::liveOrDeleted);
   }
 
   /** The attribute in which the group stores the entry, be it past its end. Null for none. */

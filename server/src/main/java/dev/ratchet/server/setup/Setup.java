@@ -23,6 +23,8 @@ import java.net.URLEncoder;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * host name, and with it its address, may have changed.
  */
 public record Setup(Config config) {
+  private static final String TOMBSTONES = "tombstones=";
+
   public Settings replica(String address, String moreDetails, GenerationToken token) {
     return new Settings(
         address,
@@ -38,7 +42,11 @@ public record Setup(Config config) {
             config.text(Setting.ROOM),
             config.text(Setting.STORAGE),
             Placement.parseLinks(config.text(Setting.SITE_LINKS))),
-        details(address) + moreDetails,
+        details(address)
+            + " "
+            + TOMBSTONES
+            + config.duration(Setting.TOMBSTONE_LIFETIME).toSeconds()
+            + moreDetails,
         config.peers().stream().filter(peer -> !peer.equals(address)).toList(),
         token.outlastsBoot(),
         config.text(Setting.WHEN_CUT_OFF).equals("refuse"),
@@ -103,6 +111,14 @@ public record Setup(Config config) {
         + (" ldap=ldap://" + reachedAt(Setting.LDAP_LISTEN, address))
         + (localAdmin ? " admin=http://" : " admin=https://")
         + reachedAt(Setting.ADMIN_LISTEN, address);
+  }
+
+  /** The tombstone-lifetime in a server's entry. Release 0.7.0 publishes none. */
+  public static OptionalLong tombstoneSecondsIn(String details) {
+    return Stream.of(details.split(" ", -1))
+        .filter(word -> word.startsWith(TOMBSTONES))
+        .mapToLong(word -> Long.parseLong(word.substring(TOMBSTONES.length())))
+        .findAny();
   }
 
   /**
