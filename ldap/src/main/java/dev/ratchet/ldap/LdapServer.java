@@ -12,10 +12,8 @@ import dev.ratchet.ldap.connection.Origin;
 import dev.ratchet.ldap.connection.ProxyHeader;
 import dev.ratchet.ldap.connection.Reclaimer;
 import dev.ratchet.ldap.message.LdapReply;
-import dev.ratchet.ldap.operation.OwnerRoute;
-import dev.ratchet.ldap.operation.OwnerService;
+import dev.ratchet.ldap.operation.ForwardedUpdates;
 import dev.ratchet.ldap.operation.RelayedUpdate;
-import dev.ratchet.ldap.operation.Update;
 import dev.ratchet.ldap.serving.LdapMetrics;
 import dev.ratchet.ldap.serving.Relay;
 import dev.ratchet.ldap.serving.ServingRun;
@@ -190,13 +188,7 @@ public final class LdapServer implements AutoCloseable {
       dropClients();
       throw e;
     }
-    replica.owner().serve(new OwnerService(next));
-    security.routing().routeWith((caller, write) -> OwnerRoute.submit(next, caller, write));
-    security
-        .codeUses()
-        .saveWith(use ->
-            Update.modify(next, security.operator(), use, Requester.STEADFAST)
-                .thenApply(reply -> reply.code));
+    replica.owner().serve(security.route().service(new ForwardedUpdates(next)));
   }
 
   /**

@@ -202,8 +202,7 @@ class ConditionalWriteTest extends OneClinic {
             modify(user(26), INCREMENT, null).toLDIFChangeRecord(), clinic.directory.schema());
     var command = new ServerWrite.Command(increment, WriteOptions.NONE);
 
-    WriteResult result =
-        clinic.security.routing().route(clinic.security.operator(), command).join();
+    WriteResult result = clinic.security.route().submit(clinic.security.operator(), command).join();
 
     assertThat(result.saved()).isTrue();
     assertThat(owner.requests.get()).isEqualTo(before + 1);

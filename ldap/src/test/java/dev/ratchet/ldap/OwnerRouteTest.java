@@ -215,7 +215,7 @@ class OwnerRouteTest extends OneClinic {
   }
 
   private static ResultCode route(ServerWrite write) {
-    return clinic.security.routing().route(clinic.security.operator(), write).join().code();
+    return clinic.security.route().submit(clinic.security.operator(), write).join().code();
   }
 
   private static WriteOptions copy() {

@@ -77,6 +77,10 @@ public final class ByteReader {
     return Arrays.copyOfRange(buffer, start, start + length);
   }
 
+  public byte[] rest() {
+    return raw(end - position);
+  }
+
   public byte[] bytes() {
     return raw(varInt());
   }

@@ -8,6 +8,18 @@ import java.util.function.BooleanSupplier;
  * Write#needsOwner}. Safe to call from any thread.
  */
 public interface OwnerHandle {
+  /** For a server without peers. */
+  OwnerHandle ITSELF =
+      new OwnerHandle() {
+        @Override
+        public void submit(OwnerRequest request) {
+          request.runHere();
+        }
+
+        @Override
+        public void serve(Handler requests) {}
+      };
+
   /** Finds the owner, has one elected if there is none, and takes the request to it. */
   void submit(OwnerRequest request);
 

@@ -3,10 +3,9 @@ package dev.ratchet.model;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.logging.Handler;
 
 /** The part of a replica that is alike wherever it has no peers to wait for or to tell. */
-public abstract class PeerlessReplica implements ReplicaHandle, OwnerHandle {
+public abstract class PeerlessReplica implements ReplicaHandle {
   @Override
   public int format() {
     return Format.NEWEST;
@@ -54,16 +53,8 @@ public abstract class PeerlessReplica implements ReplicaHandle, OwnerHandle {
 
   @Override
   public OwnerHandle owner() {
-    return this;
+    return OwnerHandle.ITSELF;
   }
-
-  @Override
-  public void submit(OwnerRequest request) {
-    request.failed(/* mayHaveRun= */ false);
-  }
-
-  @Override
-  public void serve(Handler requests) {}
 
   @Override
   public void listen(Consumer<byte[]> listener) {}

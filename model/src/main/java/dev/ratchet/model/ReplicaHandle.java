@@ -26,6 +26,17 @@ public interface ReplicaHandle {
   /** Waits briefly for {@link #covers}, fetching from other servers if need be. */
   void await(SessionToken token, SessionWaiter waiter);
 
+  /** Completes with whether this server shows that point, after a short wait if need be. */
+  default CompletableFuture<Boolean> shows(SessionToken token) {
+    CompletableFuture<Boolean> shown = new CompletableFuture<>();
+    if (covers(token)) {
+      shown.complete(true);
+    } else {
+      await(token, shown::complete);
+    }
+    return shown;
+  }
+
   /**
    * Whether this server shows every write that its site has acknowledged. Like the token, it is
    * asked between receiving a request and answering it, and one call may serve a batch.

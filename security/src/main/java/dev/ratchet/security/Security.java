@@ -35,11 +35,11 @@ import dev.ratchet.security.policy.Rights;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.Standing;
 import dev.ratchet.security.policy.Tenure;
+import dev.ratchet.security.route.Route;
 import dev.ratchet.security.signin.AccountName;
 import dev.ratchet.security.signin.Authenticator;
 import dev.ratchet.security.signin.BindName;
 import dev.ratchet.security.signin.BindResult;
-import dev.ratchet.security.signin.CodeUses;
 import dev.ratchet.security.signin.HashUpgrades;
 import dev.ratchet.security.signin.Lockouts;
 import dev.ratchet.security.signin.Obstacles;
@@ -48,7 +48,6 @@ import dev.ratchet.security.signin.Way;
 import dev.ratchet.security.signin.WrongPasswords;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.store.StoreClosedException;
-import dev.ratchet.write.Departures;
 import dev.ratchet.write.MemberExpiry;
 import dev.ratchet.write.Pauses;
 import dev.ratchet.write.Rehearsal;
@@ -99,7 +98,7 @@ public final class Security implements AutoCloseable {
   private final Authenticator authenticator;
   private final PasswordWrites passwordWrites;
   private final Auditor audit;
-  private final WriteRouting routing;
+  private final Route route;
 
   /** With a null file, nothing is audited. */
   public Security(
@@ -124,7 +123,8 @@ public final class Security implements AutoCloseable {
     lockouts = new Lockouts(directory, configuration, writer, clock, replica::knowsTime, timer);
     upgrades = new HashUpgrades(writer, replica, pool, timer);
     callers = new Callers(directory, configuration, lockouts, clock);
-    routing = new WriteRouting(this, directory, configuration, writer);
+    audit = new Auditor(auditFile, clock);
+    route = new Route(directory, configuration, writer, replica, this::make, audit::awaitLines);
     authenticator =
         new Authenticator(
             directory,
@@ -133,7 +133,7 @@ public final class Security implements AutoCloseable {
             pool,
             lockouts,
             writer,
-            use -> routing.route(operator(), use),
+            use -> route.submit(operator(), use),
             upgrades,
             clock,
             timer);
@@ -144,23 +144,14 @@ public final class Security implements AutoCloseable {
         "member-expiry",
         MemberExpiry.PERIOD_MILLIS,
         new MemberExpiry(directory, writer, replica)::run);
-    audit = new Auditor(auditFile, clock);
   }
 
   public Auditor audit() {
     return audit;
   }
 
-  public WriteRouting routing() {
-    return routing;
-  }
-
-  public CodeUses codeUses() {
-    return authenticator.codeUses;
-  }
-
-  public Departures departures() {
-    return writer.departures();
+  public Route route() {
+    return route;
   }
 
   public Pauses pauses() {
@@ -265,6 +256,14 @@ public final class Security implements AutoCloseable {
     return submit(caller, update, options, false)
         .thenApply(
             answer -> audit.recordWrite(operation, caller, update.dn().toString(), answer, detail));
+  }
+
+  private CompletableFuture<WriteResult> make(
+      Caller caller, ParsedWrite update, WriteOptions options) {
+    String command = options.command().name();
+    return command.isEmpty()
+        ? write(caller, update, options)
+        : reproduce(caller, update, options, command);
   }
 
   /** Audits a backup or an export, which holds every password hash, before it is sent. */
@@ -477,6 +476,7 @@ public final class Security implements AutoCloseable {
   public void close() {
     timer.shutdownNow();
     pool.close();
+    route.close();
     audit.close();
   }
 

@@ -21,9 +21,7 @@ import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Policies;
 import dev.ratchet.security.signin.CodeUses;
 import dev.ratchet.write.fixture.WritableStore;
-import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.WriteOptions;
-import dev.ratchet.write.request.WriteResult;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -35,17 +33,7 @@ class StrongSignInTest extends TwoServers {
   private static final String SECRET = "12345678901234567890";
 
   private void askNursesForCodes() {
-    for (Fixture each : List.of(server, other)) {
-      each.security
-          .codeUses()
-          .saveWith(use ->
-              each.security
-                  .write(
-                      each.admin,
-                      ParsedWrite.of(use.toLDIFChangeRecord(), each.directory.schema()),
-                      WriteOptions.NONE)
-                  .thenApply(WriteResult::code));
-    }
+
     server.save(
         "dn: cn=codes,cn=config|objectClass: ratchetPolicy|ratchetNeedsCode: TRUE|member: "
             + NURSES);

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ratchet.directory.verify.ConflictReport;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.security.policy.Configuration;
+import dev.ratchet.security.route.OwnerNeed;
 import dev.ratchet.security.signin.AccountName;
 import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.WriteOptions;
@@ -19,6 +20,7 @@ import dev.ratchet.write.request.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,12 +94,19 @@ class UniqueRuleTest extends TwoServers {
     var add = server.parse("dn: uid=new,o=h" + UNIX_USER);
     var gain = server.parse(modify(BOB, "add: objectClass|objectClass: posixGroup"));
     server.save(delete("cn=names,cn=config"));
-    WriteRouting routing = server.security.routing();
-    assertThat(Stream.of(add, gain)).noneMatch(routing::claimsUniqueValue);
+    Predicate<ParsedWrite> claims =
+        write ->
+            OwnerNeed.of(
+                    write,
+                    WriteOptions.NONE,
+                    new Configuration(server.directory).uniqueTypes(),
+                    server.directory.schema())
+                == OwnerNeed.IF_IN_REACH;
+    assertThat(Stream.of(add, gain)).noneMatch(claims);
     server.save("dn: cn=numbers,cn=config" + RULE + "uidNumber");
-    assertThat(Stream.of(add, gain).filter(routing::claimsUniqueValue)).containsExactly(add);
+    assertThat(Stream.of(add, gain).filter(claims)).containsExactly(add);
     server.save(set("cn=numbers,cn=config", "ratchetAttribute", "gidNumber"));
-    assertThat(routing.claimsUniqueValue(gain)).isTrue();
+    assertThat(claims.test(gain)).isTrue();
   }
 
   @ParameterizedTest

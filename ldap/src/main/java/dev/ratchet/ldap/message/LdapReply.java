@@ -7,6 +7,7 @@ import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.security.route.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -57,7 +58,7 @@ public final class LdapReply {
 
   /** For a write that another server may have made. */
   public static LdapReply unsure(String cause) {
-    return new LdapReply(ResultCode.TIME_LIMIT_EXCEEDED, cause + "; it may or may not take effect");
+    return of(Reply.unsure(cause));
   }
 
   public static LdapReply malformed(BerException cause) {
@@ -96,9 +97,10 @@ public final class LdapReply {
     return this;
   }
 
-  /** Reads what {@link #write(ByteWriter)} wrote on another server. */
-  public static LdapReply read(ByteReader in) {
-    LdapReply reply = new LdapReply(ResultCode.valueOf(in.varInt()), in.text(), in.text());
+  /** Reads what {@link #forServer} gave on another server. */
+  public static LdapReply of(Reply passed) {
+    LdapReply reply = new LdapReply(passed.code(), passed.matchedDn(), passed.message());
+    ByteReader in = new ByteReader(passed.extras());
     reply.responseName = in.flag() ? in.text() : null;
     reply.responseValue = in.flag() ? in.bytes() : null;
     for (int left = in.count(); left > 0; left--) {
@@ -108,8 +110,8 @@ public final class LdapReply {
   }
 
   /** For the server that has the client's connection. */
-  public void write(ByteWriter out) {
-    out.varLong(code.intValue()).text(matchedDn).text(message).flag(responseName != null);
+  public Reply forServer() {
+    ByteWriter out = new ByteWriter().flag(responseName != null);
     if (responseName != null) {
       out.text(responseName);
     }
@@ -120,6 +122,7 @@ public final class LdapReply {
     out.list(
         Objects.requireNonNullElse(controls, List.<ResponseControl>of()),
         (control, to) -> to.text(control.oid).bytes(control.value));
+    return new Reply(code, matchedDn, message, out.toArray());
   }
 
   public void write(int messageId, int tag, BerWriter out) {

@@ -25,6 +25,9 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.route.JudgedAssertion;
+import dev.ratchet.security.route.LocalTerms;
+import dev.ratchet.security.route.Routed;
 import dev.ratchet.write.Pauses;
 import dev.ratchet.write.request.Requester;
 import dev.ratchet.write.request.WriteOptions;
@@ -86,7 +89,7 @@ public final class RelayedUpdate {
           Requester sender = new Sender(requester, run.pauses, request.earliestNanos);
           Trip trip = judged -> relay.update(caller, request.bytes(), judged, sender);
           return assertion != null && Dn.parseOrNull(request.target()) instanceof Dn dn
-              ? judgeAndSend(run, assertion, dn, trip, ForwardedUpdate.MOST_JUDGEMENTS)
+              ? judgeAndSend(run, assertion, dn, trip, JudgedAssertion.MOST_JUDGEMENTS)
               : trip.with(null);
         },
         Function.identity());
@@ -96,14 +99,15 @@ public final class RelayedUpdate {
   private static CompletableFuture<LdapReply> judgeAndSend(
       ServingRun run, Filter assertion, Dn dn, Trip trip, int triesLeft) {
     SessionToken basis = run.replica.sessionToken(run.directory.seenUsn());
-    return run.shows(basis)
+    return run.replica
+        .shows(basis)
         .thenComposeAsync(
             shown -> {
               LocalTerms terms = new LocalTerms(dn, run.directory);
               if (!terms.areIn(assertion)) {
                 return trip.with(null);
               } else if (!shown || triesLeft == 0) {
-                return completedFuture(ForwardedUpdate.catchingUp());
+                return completedFuture(LdapReply.of(Routed.Miss.BEHIND.reply()));
               }
               Filter verdict = terms.refute(assertion) ? LocalTerms.NEVER : terms.judge(assertion);
               ByteWriter judged = new ByteWriter();
@@ -125,13 +129,7 @@ public final class RelayedUpdate {
       byte @Nullable [] judged,
       Requester requester) {
     try {
-      LdapRequest request =
-          new LdapRequest(
-              1,
-              new BerReader(message),
-              run.pauses.nanos(),
-              requester.earliestNanos().orElseThrow(),
-              run.memory.mostForOneRequest());
+      LdapRequest request = ForwardedUpdates.read(run, message, requester);
       request.check();
       run.memory.reserve(request.weight());
       CompletableFuture<LdapReply> reply =
@@ -162,12 +160,13 @@ public final class RelayedUpdate {
       return start(run, sender, request, requester, options -> options.asserting(LocalTerms.NEVER));
     }
     LdapReply outdated = new LdapReply(OUTDATED, "");
-    UnaryOperator<WriteOptions> conditions = judged.conditions(run);
+    UnaryOperator<WriteOptions> conditions = judged.conditions(run.directory, run.replica);
     return conditions == null
         ? completedFuture(outdated)
         : start(run, sender, request, requester, conditions)
             .thenApply(reply ->
-                reply.code.equals(ResultCode.ASSERTION_FAILED) && judged.conditions(run) == null
+                reply.code.equals(ResultCode.ASSERTION_FAILED)
+                        && judged.conditions(run.directory, run.replica) == null
                     ? outdated
                     : reply);
   }

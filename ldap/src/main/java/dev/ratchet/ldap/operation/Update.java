@@ -3,9 +3,7 @@ package dev.ratchet.ldap.operation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.unboundid.ldap.protocol.ModifyRequestProtocolOp;
 import com.unboundid.ldap.sdk.LDAPException;
-import com.unboundid.ldap.sdk.ModifyRequest;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.ldap.message.Filters;
 import dev.ratchet.ldap.message.LdapReply;
@@ -23,6 +21,7 @@ import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.PolicyState;
+import dev.ratchet.security.route.Routed;
 import dev.ratchet.write.request.Mod;
 import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.Requester;
@@ -68,30 +67,6 @@ public final class Update {
     session.answerUpdate(request, update::submitAnywhere, Supplier::get);
   }
 
-  /** A modify that has come by another way than a connection, and may need the owner. */
-  public static CompletableFuture<LdapReply> modify(
-      ServingRun run, Caller caller, ModifyRequest modify, Requester requester)
-      throws LDAPException {
-    long now = run.pauses.nanos();
-    LdapRequest request =
-        new LdapRequest(
-            1,
-            new BerReader(new ModifyRequestProtocolOp(modify).encodeProtocolOp().encode()),
-            now,
-            requester.earliestNanos().orElse(now),
-            run.memory.mostForOneRequest());
-    return new Update(run, caller, request)
-        .submitAnywhere(requester)
-        .thenApplyAsync(Supplier::get, run.pool);
-  }
-
-  /** For a request that another server has passed on. */
-  CompletableFuture<Supplier<LdapReply>> makeAsOwner(
-      Requester requester, UnaryOperator<WriteOptions> conditions) {
-    return submit(
-        requester, (write, options) -> make(write, conditions.apply(options).needingOwner()));
-  }
-
   CompletableFuture<Supplier<LdapReply>> submitAnywhere(Requester requester) {
     return submitAnywhere(requester, UnaryOperator.identity());
   }
@@ -99,7 +74,13 @@ public final class Update {
   CompletableFuture<Supplier<LdapReply>> submitAnywhere(
       Requester requester, UnaryOperator<WriteOptions> conditions) {
     Function<Requester, CompletableFuture<Supplier<LdapReply>>> routed =
-        same -> submit(same, (write, options) -> route(write, conditions.apply(options)));
+        same ->
+            submit(
+                same,
+                (write, options) ->
+                    run.security
+                        .route()
+                        .submit(caller, write, conditions.apply(options), request::bytes));
     return request.size() <= MAX_QUICK_BYTES
         ? routed.apply(requester)
         : completedFuture(requester).thenComposeAsync(routed, run.pool);
@@ -112,9 +93,9 @@ public final class Update {
         : PolicyControl.add(reply, request, PolicyState.of(result.policyError()));
   }
 
-  private CompletableFuture<Supplier<LdapReply>> submit(
-      Requester requester,
-      BiFunction<ParsedWrite, WriteOptions, CompletableFuture<Supplier<LdapReply>>> next) {
+  /** Reads the request, hands its write to {@code next}, and words the reply. */
+  CompletableFuture<Supplier<LdapReply>> submit(
+      Requester requester, BiFunction<ParsedWrite, WriteOptions, CompletableFuture<Routed>> next) {
     try {
       WriteOptions options =
           new WriteOptions(
@@ -134,7 +115,7 @@ public final class Update {
         return answer(run.security.refuseMalformed(caller, operation, target, malformed));
       }
       Supplier<CompletableFuture<Supplier<LdapReply>>> submit =
-          () -> next.apply(write, options.forRequester(requester));
+          () -> next.apply(write, options.forRequester(requester)).thenApply(this::replyTo);
       return request.size() > MAX_QUICK_BYTES
           ? submit.get()
           : run.disk.startAfter(request.timeline, () -> fetch(write), submit);
@@ -143,18 +124,17 @@ public final class Update {
     }
   }
 
-  private CompletableFuture<Supplier<LdapReply>> route(ParsedWrite write, WriteOptions options) {
-    return OwnerRoute.submit(run, caller, request, write, options, given -> make(write, given));
-  }
-
-  private CompletableFuture<Supplier<LdapReply>> make(ParsedWrite write, WriteOptions options) {
-    request.audited = true;
-    return run.security.write(caller, write, options).thenCompose(this::answer);
-  }
-
   /** The reply reads entries, which the thread that ends a write must not. */
-  private CompletableFuture<Supplier<LdapReply>> answer(WriteResult result) {
-    return completedFuture(() -> replyWithEntries(result));
+  private Supplier<LdapReply> replyTo(Routed routed) {
+    request.audited = routed.audited();
+    return () ->
+        routed instanceof Routed.Here(WriteResult result)
+            ? replyWithEntries(result)
+            : LdapReply.of(routed.reply());
+  }
+
+  private CompletableFuture<Supplier<LdapReply>> answer(WriteResult refusal) {
+    return completedFuture(() -> reply(request, refusal));
   }
 
   /** Reads the entries that the write's check will: its own or its parent, and its members. */

@@ -18,7 +18,6 @@ import dev.ratchet.ldap.settings.LdapSettings;
 import dev.ratchet.ldap.settings.Limits;
 import dev.ratchet.ldap.tls.LdapCertificate;
 import dev.ratchet.model.ReplicaHandle;
-import dev.ratchet.model.SessionToken;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Configuration;
@@ -26,7 +25,6 @@ import dev.ratchet.write.Pauses;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +43,7 @@ public final class ServingRun {
   public final BuiltInEntries serverEntries;
   public final ClientMemory memory;
   public final Pauses pauses;
-  public final OwnerWatch ownerWatch;
+
   public final Configuration configuration;
 
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
@@ -65,7 +63,7 @@ public final class ServingRun {
     this.directory = directory;
     this.security = security;
     this.replica = replica;
-    this.ownerWatch = new OwnerWatch(replica);
+
     this.configuration = new Configuration(directory);
     this.limits = settings.limits();
     this.certificates = certificates;
@@ -96,17 +94,6 @@ public final class ServingRun {
       var _ = stop();
     }
     return !stopped;
-  }
-
-  /** Completes with whether this server shows that point, after a short wait if need be. */
-  public CompletableFuture<Boolean> shows(SessionToken token) {
-    CompletableFuture<Boolean> shown = new CompletableFuture<>();
-    if (replica.covers(token)) {
-      shown.complete(true);
-    } else {
-      replica.await(token, shown::complete);
-    }
-    return shown;
   }
 
   /** Begins to track which changes a read depends on that the whole site may not show yet. */

@@ -15,6 +15,7 @@ import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.PolicyState;
+import dev.ratchet.security.route.Reply;
 import dev.ratchet.security.signin.BindResult;
 import dev.ratchet.server.config.SettingReport;
 import dev.ratchet.store.Family;
@@ -390,13 +391,13 @@ public final class Messages {
    */
   public record Updated(SessionToken seen, Caller.Proof proof, LdapReply reply) {
     public static Updated read(ByteReader in) {
-      return new Updated(token(in), readProof(in), LdapReply.read(in));
+      return new Updated(token(in), readProof(in), LdapReply.of(Reply.read(in)));
     }
 
     public byte[] encode() {
       ByteWriter out = beginWith(seen);
       write(proof, out);
-      reply.write(out);
+      reply.forServer().write(out);
       return out.toArray();
     }
   }

@@ -2,7 +2,6 @@ package dev.ratchet.readonly.source;
 
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.ldap.message.LdapReply;
-import dev.ratchet.ldap.operation.RemoteRequester;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.SessionToken;
@@ -14,6 +13,7 @@ import dev.ratchet.security.Security;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.ClientCertificate;
+import dev.ratchet.security.route.RemoteRequester;
 import dev.ratchet.security.signin.BindResult;
 import dev.ratchet.server.ServingParts;
 import dev.ratchet.write.request.Requester;

@@ -42,7 +42,7 @@ public record OperatorWrites(
 
   private WriteResult make(ParsedWrite update, WriteOptions options, Author.Command command) {
     var write = new ServerWrite.Command(update, options.forRequester(requester).by(command));
-    WriteResult result = Refusal.awaitWrite(security.routing().route(caller, write));
+    WriteResult result = Refusal.awaitWrite(security.route().submit(caller, write));
     security.audit().awaitLines();
     if (result.savedAlone()) {
       requester.savedAlone();

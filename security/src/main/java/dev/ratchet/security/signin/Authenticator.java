@@ -76,7 +76,7 @@ public final class Authenticator {
   private final HashUpgrades upgrades;
   private final FirstSignIns firstSignIns;
   private final LastSignIns lastSignIns;
-  public final CodeUses codeUses;
+  private final CodeUses codeUses;
   private final RecentRefusals refusals = new RecentRefusals();
 
   public Authenticator(
@@ -100,7 +100,7 @@ public final class Authenticator {
     this.upgrades = upgrades;
     grace = new GraceSignIns(route);
     lastSignIns = new LastSignIns(writer);
-    codeUses = new CodeUses(directory);
+    codeUses = new CodeUses(directory, route);
     firstSignIns = new FirstSignIns(directory, configuration, pool, writer, replica);
     guesses = new GuessLimits(directory, configuration, lockouts, replica, clock, timer);
   }

@@ -1,25 +1,25 @@
 package dev.ratchet.security.signin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.unboundid.ldap.sdk.LDAPException;
-import com.unboundid.ldap.sdk.Modification;
-import com.unboundid.ldap.sdk.ModificationType;
-import com.unboundid.ldap.sdk.ModifyRequest;
 import com.unboundid.ldap.sdk.ResultCode;
-import com.unboundid.ldap.sdk.controls.PermissiveModifyRequestControl;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.hashing.Entropy;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.Refusal;
+import dev.ratchet.write.request.ServerWrite;
+import dev.ratchet.write.request.WriteOptions;
+import dev.ratchet.write.request.WriteResult;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -36,23 +37,16 @@ import java.util.stream.Stream;
  * save one. So each then looks for a rival, and at least the later one sees the other.
  */
 public final class CodeUses {
-  /** Makes a modify at the owner, if that is in reach. */
-  public interface Saver {
-    CompletableFuture<ResultCode> save(ModifyRequest modify) throws LDAPException;
-  }
 
   private static final int USES_KEPT = 16;
+  private static final WriteOptions PERMISSIVE = new WriteOptions(null, false, false, true, false);
 
   private final Directory directory;
-  private volatile Saver saver = _ -> completedFuture(ResultCode.UNAVAILABLE);
+  private final Function<ServerWrite, CompletableFuture<WriteResult>> route;
 
-  CodeUses(Directory directory) {
+  CodeUses(Directory directory, Function<ServerWrite, CompletableFuture<WriteResult>> route) {
     this.directory = directory;
-  }
-
-  /** No code works before this. */
-  public void saveWith(Saver next) {
-    saver = next;
+    this.route = route;
   }
 
   /** The tokens of which one code has been used twice, as on both sides of a cut. */
@@ -96,35 +90,23 @@ public final class CodeUses {
 
   /** Completes with whether this was the code's only use. Fails as busy if it cannot be saved. */
   CompletableFuture<Boolean> spend(Entry token, long step) {
-    String attribute = Types.CODE_USE.name();
-    ModifyRequest use =
-        new ModifyRequest(
-            token.toString(),
-            new Modification(
-                ModificationType.ADD,
-                attribute,
-                step + "#" + HexFormat.of().formatHex(Entropy.bytes(8))));
-    use.addControl(new PermissiveModifyRequestControl());
-    for (byte[] old : forgettable(token, step)) {
-      use.addModification(new Modification(ModificationType.DELETE, attribute, old));
-    }
-    try {
-      return saver
-          .save(use)
-          .thenApply(result -> {
-            if (result.equals(ResultCode.CONSTRAINT_VIOLATION)) {
-              return false;
-            } else if (!result.equals(ResultCode.SUCCESS)) {
-              throw new CompletionException(
-                  Refusal.of(
-                      ResultCode.BUSY, "the code's use could not be saved; try the next code"));
-            }
-            return directory.get(token.id()) instanceof Entry now
-                && Collections.frequency(steps(now), step) == 1;
-          });
-    } catch (LDAPException e) {
-      return CompletableFuture.failedFuture(e);
-    }
+    Attr attr = Types.CODE_USE.attr();
+    byte[] use = (step + "#" + HexFormat.of().formatHex(Entropy.bytes(8))).getBytes(UTF_8);
+    List<Mod> mods = new ArrayList<>(List.of(new Mod(Mod.Kind.ADD, attr, List.of(use))));
+    forgettable(token, step).forEach(old -> mods.add(new Mod(Mod.Kind.DELETE, attr, List.of(old))));
+    return route
+        .apply(new ServerWrite.Command(new ParsedWrite.Modify(token.dn(), mods), PERMISSIVE))
+        .thenApply(result -> {
+          if (result.code().equals(ResultCode.CONSTRAINT_VIOLATION)) {
+            return false;
+          } else if (!result.saved()) {
+            throw new CompletionException(
+                Refusal.of(
+                    ResultCode.BUSY, "the code's use could not be saved; try the next code"));
+          }
+          return directory.get(token.id()) instanceof Entry now
+              && Collections.frequency(steps(now), step) == 1;
+        });
   }
 
   /** The latest uses stay, so that a heal finds a replay. So does a replay that has been found. */

@@ -27,18 +27,6 @@ public interface Requester {
         "a newer write was made while this one waited; nothing was written");
   }
 
-  static Refusal ownerOutOfReach() {
-    return Refusal.of(
-        ResultCode.UNAVAILABLE,
-        "one server makes all conditional writes, and it or most voters are out of reach; nothing was written");
-  }
-
-  static Refusal ownerUnable() {
-    return Refusal.of(
-        ResultCode.UNAVAILABLE,
-        "the server that makes conditional writes cannot take this one now; nothing was written");
-  }
-
   /** Throws if the write may have been given up. It is asked last of all before the stamp. */
   void requireWaiting() throws LDAPException;
 

@@ -1,13 +1,14 @@
-package dev.ratchet.ldap.operation;
+package dev.ratchet.security.route;
 
 import com.unboundid.asn1.ASN1Element;
 import com.unboundid.asn1.ASN1Exception;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.write.request.WriteOptions;
@@ -22,8 +23,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param basis it counts only if it is a point in the receiver's own journal
  */
-record JudgedAssertion(Filter assertion, Dn dn, long entryId, SessionToken basis) {
-  static JudgedAssertion read(ByteReader in) {
+public record JudgedAssertion(Filter assertion, Dn dn, long entryId, SessionToken basis) {
+  /** How often the terms are judged before the client is told to try again. */
+  public static final int MOST_JUDGEMENTS = 8;
+
+  public static JudgedAssertion read(ByteReader in) {
     try {
       return new JudgedAssertion(
           Filter.decode(ASN1Element.decode(in.bytes())),
@@ -35,7 +39,7 @@ record JudgedAssertion(Filter assertion, Dn dn, long entryId, SessionToken basis
     }
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.bytes(assertion.encode().encode())
         .text(dn.toString())
         .fixed64(entryId)
@@ -46,11 +50,12 @@ record JudgedAssertion(Filter assertion, Dn dn, long entryId, SessionToken basis
    * What takes the place of the write's own assertion. Null if the entry may not be the one that
    * was judged.
    */
-  @Nullable UnaryOperator<WriteOptions> conditions(ServingRun run) {
-    return basis.run().equals(run.replica.sessionToken(0).run())
-            && run.directory.get(dn) instanceof Entry entry
+  public @Nullable UnaryOperator<WriteOptions> conditions(
+      Directory directory, ReplicaHandle replica) {
+    return basis.run().equals(replica.sessionToken(0).run())
+            && directory.get(dn) instanceof Entry entry
             && entry.id() == entryId
-            && entry.usnChanged() <= run.directory.clientUsn(basis.usn())
+            && entry.usnChanged() <= directory.clientUsn(basis.usn())
         ? options -> options.asserting(assertion).unlessChanged(List.of(entry))
         : null;
   }

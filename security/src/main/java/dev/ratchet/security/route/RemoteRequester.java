@@ -1,4 +1,4 @@
-package dev.ratchet.ldap.operation;
+package dev.ratchet.security.route;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.write.Pauses;

@@ -1,4 +1,4 @@
-package dev.ratchet.ldap.operation;
+package dev.ratchet.security.route;
 
 import static dev.ratchet.schema.Filter.compile;
 
@@ -21,15 +21,15 @@ import org.jspecify.annotations.Nullable;
  * An assertion's terms on values that differ from server to server: uSNChanged, and a group's
  * modifyTimestamp. Only the client's own server can judge those.
  */
-final class LocalTerms {
+public final class LocalTerms {
   /** An assertion that no entry passes. */
-  static final Filter NEVER = Filter.createORFilter();
+  public static final Filter NEVER = Filter.createORFilter();
 
   private final @Nullable Entry target;
   private final Schema schema;
 
   /** Reads the write's entry. */
-  LocalTerms(Dn dn, Directory directory) {
+  public LocalTerms(Dn dn, Directory directory) {
     target = directory.get(dn);
     schema = directory.schema();
   }
@@ -41,7 +41,7 @@ final class LocalTerms {
         && new LocalTerms(write.dn(), directory).areIn(assertion);
   }
 
-  boolean areIn(Filter assertion) {
+  public boolean areIn(Filter assertion) {
     return localType(assertion) != null;
   }
 
@@ -52,12 +52,12 @@ final class LocalTerms {
         && target.usnChanged() == earlier.usnChanged();
   }
 
-  long targetId() {
+  public long targetId() {
     return target == null ? EntryId.NONE : target.id();
   }
 
   /** Whether the assertion fails, whatever its other terms say. */
-  boolean refute(Filter assertion) {
+  public boolean refute(Filter assertion) {
     return switch (assertion.getFilterType()) {
       case Filter.FILTER_TYPE_AND -> Stream.of(assertion.getComponents()).anyMatch(this::refute);
       case Filter.FILTER_TYPE_OR, Filter.FILTER_TYPE_NOT -> target == null;
@@ -69,7 +69,7 @@ final class LocalTerms {
    * The assertion, with a term of the same truth on every server for each local one. That names the
    * same attribute, so it is still undefined for a caller who may not read it.
    */
-  Filter judge(Filter filter) {
+  public Filter judge(Filter filter) {
     List<Filter> parts = Stream.of(filter.getComponents()).map(this::judge).toList();
     return switch (filter.getFilterType()) {
       case Filter.FILTER_TYPE_AND -> Filter.createANDFilter(parts);

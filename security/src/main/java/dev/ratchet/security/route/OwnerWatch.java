@@ -1,4 +1,4 @@
-package dev.ratchet.ldap.serving;
+package dev.ratchet.security.route;
 
 import dev.ratchet.model.OwnerRequest;
 import dev.ratchet.model.ReplicaHandle;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Remembers that the owner is out of reach, so that the writes which can do without it need not
  * each wait to learn that. Meanwhile it asks for the owner with a request that it takes back.
  */
-public final class OwnerWatch implements OwnerRequest {
+final class OwnerWatch implements OwnerRequest {
   private static final long PAUSE_MILLIS = 100;
 
   private final ReplicaHandle replica;
@@ -21,11 +21,11 @@ public final class OwnerWatch implements OwnerRequest {
     this.replica = replica;
   }
 
-  public boolean isLost() {
+  boolean isLost() {
     return lost.get();
   }
 
-  public void noteLoss() {
+  void noteLoss() {
     if (lost.compareAndSet(false, true)) {
       replica.owner().submit(this);
     }

@@ -1,4 +1,4 @@
-package dev.ratchet.ldap.operation;
+package dev.ratchet.security.route;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,18 +1,17 @@
-package dev.ratchet.ldap.operation;
+package dev.ratchet.security.route;
 
-import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.security.policy.Caller;
 import org.jspecify.annotations.Nullable;
 
-/** What a server and the owner send each other about one LDAP request. */
+/** What a server and the owner send each other about one write. */
 final class OwnerMail {
   private OwnerMail() {}
 
   /**
-   * A client's request.
+   * A write.
    *
    * @param seen all that the client may have read, and its earlier writes
    * @param message the request and its controls, as the client sent them, or a {@link
@@ -64,16 +63,11 @@ final class OwnerMail {
    * @param audited whether the owner's audit log has the request
    * @param outdated nothing was written, and the sender must judge the assertion again
    */
-  record Answer(
-      SessionToken seen, Caller caller, boolean audited, boolean outdated, LdapReply reply) {
+  record Answer(SessionToken seen, Caller caller, boolean audited, boolean outdated, Reply reply) {
     static Answer decode(byte[] bytes) {
       ByteReader in = new ByteReader(bytes);
       return new Answer(
-          SessionToken.decode(in.bytes()),
-          Caller.read(in),
-          in.flag(),
-          in.flag(),
-          LdapReply.read(in));
+          SessionToken.decode(in.bytes()), Caller.read(in), in.flag(), in.flag(), Reply.read(in));
     }
 
     byte[] encode() {
