@@ -37,5 +37,4 @@ A copy hears of writes and not of the time. So the feed, the export and the pass
 
 ## What is left
 
-- A feed keeps the hash of an account that ends, expires or becomes dormant by the mere passing of time, until the entry is next sent.
 - A read-only server that lacks an account's hash cannot see that it is locked with `!` or was deleted, so a proxy can read as that account there.

@@ -98,6 +98,8 @@ public final class ChangedEntries {
   private boolean urlsInDoubt;
 
   private @Nullable Cursor dynamicGroups;
+  private long[] others = {};
+  private int othersLeft;
 
   public ChangedEntries(Directory directory, Content content, Baseline baseline) {
     this.directory = directory;
@@ -131,11 +133,21 @@ public final class ChangedEntries {
     return Objects.requireNonNull(directory.get(EntryId.BASE));
   }
 
+  /** Before the first step: these entries show something else now, with no change to them. */
+  public void include(long[] ids) {
+    others = ids;
+    othersLeft = ids.length;
+  }
+
   /** Does a little work, and returns whether any is left. */
   public boolean step() {
     unknown |= present.size() + gone.size() > MAX_ENTRIES;
     if (unknown) {
       return false;
+    } else if (othersLeft > 0) {
+      if (directory.get(others[--othersLeft]) instanceof Entry entry) {
+        list(entry, false);
+      }
     } else if (cursor instanceof Cursor open && !open.done()) {
       if (open.next() instanceof Entry entry) {
         note(entry, belowMoved);
@@ -205,6 +217,7 @@ public final class ChangedEntries {
     return (long) BYTES_EACH
             * (present.size() + gone.size() + moved.size() + depthsOfParents.size())
         + (tombstones == null ? 0 : (long) Long.BYTES * tombstones.length)
+        + (long) Long.BYTES * others.length
         + (cursor == null ? 0 : cursor.heldBytes())
         + (dynamicGroups == null ? 0 : dynamicGroups.heldBytes());
   }

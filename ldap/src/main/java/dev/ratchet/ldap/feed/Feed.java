@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.feed;
 
+import dev.ratchet.security.access.Closings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -62,6 +63,9 @@ public final class Feed {
     }
   }
 
+  /** The moment of the next pass. The positions are older than the USN, and that than every read. */
+  private record Start(long millis, long usn) {}
+
   private final ServingRun run;
   private final FeedView view;
   private final FeedWriter writer;
@@ -76,6 +80,7 @@ public final class Feed {
   private @Nullable FeedCookie held;
 
   private @Nullable FeedPass pass;
+  private @Nullable Start start;
   private boolean refreshing = true;
   private boolean mixedRights;
   private long pauseEndsAtNanos;
@@ -83,6 +88,7 @@ public final class Feed {
   // As of the start of the last pass.
   private int viewHash;
   private long usn;
+  private long millis;
   private long seconds;
   private DisplacedNames displaced = DisplacedNames.NONE;
   private List<SessionToken> positions = List.of();
@@ -125,7 +131,11 @@ public final class Feed {
       return pass != null || (covered.isDone() && nextPositions.isDone());
     }
     return pass != null
-        || (run.directory.appliedUsn() > usn && System.nanoTime() - pauseEndsAtNanos > 0);
+        || start != null
+        || (System.nanoTime() - pauseEndsAtNanos > 0
+            && (run.directory.appliedUsn() > usn
+                || (view.access.closings() instanceof Closings closings
+                    && closings.mayHaveAny(millis, run.replica.timeMillis()))));
   }
 
   public long heldBytes() {
@@ -163,8 +173,13 @@ public final class Feed {
       // The rights may change back, but this pass's entries stay as they were sent.
       mixedRights = true;
     }
-    FeedPass current = pass != null ? pass : begin();
-    pass = current;
+    while (pass == null) {
+      pass = begin();
+      if (pass == null && System.nanoTime() - deadline > 0) {
+        return null;
+      }
+    }
+    FeedPass current = pass;
     while (current.step(out)) {
       if (out.size() >= BerWriter.CHUNK_BYTES || System.nanoTime() - deadline > 0) {
         return null;
@@ -185,27 +200,52 @@ public final class Feed {
     return null;
   }
 
-  private FeedPass begin() throws LDAPException {
+  /** Null if it has done a little work, and must be asked again. */
+  private @Nullable FeedPass begin() throws LDAPException {
+    Start at = start != null ? start : start();
+    start = at;
+    long[] closed =
+        view.access.closings() instanceof Closings closings
+            ? closings.between(sentUntil(at), at.millis, at.usn, view.access)
+            : new long[0];
+    if (closed == null) {
+      return null;
+    }
+    start = null;
     long lastUsn = usn;
     int lastHash = viewHash;
     DisplacedNames lastDisplaced = displaced;
-    // The positions are older than the USN, and that is older than every read of the pass.
+    millis = at.millis;
+    seconds = TimeUnit.MILLISECONDS.toSeconds(millis);
+    usn = at.usn;
+    viewHash = view.hash();
+    displaced = DisplacedNames.of(run.directory);
+    if (!refreshing && (mixedRights || viewHash != lastHash)) {
+      throw refreshRequired("the rights to read have changed");
+    }
+    ChangedEntries changes =
+        refreshing ? sinceCookie() : since(lastUsn, displaced.differingFrom(lastDisplaced));
+    if (changes != null) {
+      changes.include(closed);
+    }
+    int limit = refreshing ? sizeLimit : Integer.MAX_VALUE;
+    return new FeedPass(run.directory, view, this::delivery, changes, refreshing, limit);
+  }
+
+  private Start start() {
     if (nextPositions.isDone()) {
       positions = nextPositions.join();
       nextPositions = persists ? run.replica.shownPositions() : nextPositions;
     }
-    seconds = TimeUnit.MILLISECONDS.toSeconds(run.replica.timeMillis());
-    usn = run.directory.appliedUsn();
-    viewHash = view.hash();
-    displaced = DisplacedNames.of(run.directory);
-    if (refreshing) {
-      return new FeedPass(run.directory, view, this::delivery, sinceCookie(), true, sizeLimit);
-    } else if (mixedRights || viewHash != lastHash) {
-      throw refreshRequired("the rights to read have changed");
+    return new Start(run.replica.timeMillis(), run.directory.appliedUsn());
+  }
+
+  /** The client has been sent every account that had closed by this time. */
+  private long sentUntil(Start at) {
+    if (!refreshing) {
+      return millis;
     }
-    Set<UUID> renamed = displaced.differingFrom(lastDisplaced);
-    ChangedEntries changes = since(lastUsn, renamed);
-    return new FeedPass(run.directory, view, this::delivery, changes, false, Integer.MAX_VALUE);
+    return given == null ? at.millis : TimeUnit.SECONDS.toMillis(given.seconds());
   }
 
   /** Null if the client needs the whole result. */

@@ -1,5 +1,8 @@
 package dev.ratchet.ldap.feed;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.ratchet.schema.Times;
 import static dev.ratchet.ldap.Clinic.BASE;
 import static dev.ratchet.ldap.Clinic.EVERYONE;
 import static dev.ratchet.ldap.Clinic.PEOPLE;
@@ -444,6 +447,61 @@ class FeedTest {
 
     assertThat(FeedCookie.decode(copy.cookie.stringValue()).seconds())
         .isBetween(before, clinic.replica.timeMillis() / 1000);
+  }
+
+  /** The limit is set after the first visit, so that only a change tells of it. */
+  @ParameterizedTest
+  @CsvSource({
+    "pwdEndTime, 1, false",
+    "pwdEndTime, 60, false",
+    "pwdEndTime, 1, true",
+    "pwdMaxAge, 1, true",
+    "pwdMaxAge, 60, false",
+    "ratchetMaxIdle, 1, true"
+  })
+  void anAccountThatTimeClosesComesAgainWithoutItsHash(String limit, int hours, boolean persists)
+      throws Exception {
+    admin.add(
+        "dn: cn=copies,cn=config",
+        "objectClass: ratchetAccessRule",
+        "ratchetRole: password-reader",
+        "member: " + user(5));
+    admin.modify(user(1), new Modification(ModificationType.REPLACE, "userPassword", "a new password"));
+    try (LDAPConnection reader = clinic.as(5)) {
+      Copy copy = new Copy(reader, user(1), "(objectClass=*)", "userPassword");
+      copy.visit();
+      long millis = TimeUnit.HOURS.toMillis(hours);
+      if (limit.equals("pwdEndTime")) {
+        admin.modify(user(1), new Modification(ModificationType.REPLACE, limit, Times.text(clinic.replica.timeMillis() + millis)));
+      } else {
+        admin.add(
+            "dn: cn=limit,cn=config",
+            "objectClass: ratchetPolicy",
+            limit + ": " + millis / 1000,
+            "member: " + user(1));
+      }
+      copy.visit();
+      assertThat(copy.names.values()).singleElement().asString().contains("userPassword");
+      BlockingQueue<String> news = new LinkedBlockingQueue<>();
+      if (persists) {
+        SearchRequest request =
+            new SearchRequest(new Listener(news), user(1), SearchScope.SUB, copy.filter, "userPassword");
+        request.addControl(
+            new ContentSyncRequestControl(ContentSyncRequestMode.REFRESH_AND_PERSIST, copy.cookie, false));
+        request.setIntermediateResponseListener(new Listener(news));
+        var _ = reader.asyncSearch(request);
+        assertThat(news.poll(60, TimeUnit.SECONDS)).isEqualTo("REFRESH_DELETE");
+      }
+
+      clinic.replica.aheadMillis = millis + 60_000;
+
+      if (persists) {
+        assertThat(news.poll(60, TimeUnit.SECONDS)).isEqualTo(user(1));
+      }
+      assertThat(copy.visit()).isOne();
+      assertThat(copy.names.values()).singleElement().asString().doesNotContain("userPassword");
+      assertThat(copy.visit()).isZero();
+    }
   }
 
   @Test

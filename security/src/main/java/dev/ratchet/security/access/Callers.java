@@ -30,6 +30,7 @@ public final class Callers {
   private final Configuration configuration;
   private final Lockouts lockouts;
   private final InstantSource clock;
+  final Closings closings;
 
   public Callers(
       Directory directory, Configuration configuration, Lockouts lockouts, InstantSource clock) {
@@ -37,6 +38,7 @@ public final class Callers {
     this.configuration = configuration;
     this.lockouts = lockouts;
     this.clock = clock;
+    this.closings = new Closings(directory, configuration);
   }
 
   /** Reads the account again only if it may have changed, since every request asks. */

@@ -250,7 +250,20 @@ public final class ReadAccess implements Reader {
   /** Differs if the rules would show the caller something else of the same entries. */
   public int digest() {
     return RightsDigest.of(
-        rights(), readsSomeSecrets() ? guardsIn(EntryId.CONFIG) : Stream.empty());
+        rights(), readsSomeSecrets() ? guards() : Stream.empty());
+  }
+
+  /** Null if time alone takes no secret from the caller. */
+  public @Nullable Closings closings() {
+    return readsSomeSecrets() ? callers.closings : null;
+  }
+
+  /**
+   * Stands for the rules and policies that keep secrets from their readers. The first item sets it
+   * apart from that of release 0.7.0, whose feeds left closed accounts their secrets.
+   */
+  Stream<String> guards() {
+    return Stream.concat(Stream.of("closings"), guardsIn(EntryId.CONFIG));
   }
 
   /** Whether belonging to this group hides an account's secrets from the caller. */
