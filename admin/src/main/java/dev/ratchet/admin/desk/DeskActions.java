@@ -18,6 +18,7 @@ import dev.ratchet.write.request.WriteOptions;
 import dev.ratchet.write.request.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,7 +38,7 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
     }
     return switch (action.kind()) {
       case "unlock" -> unlock(account, action);
-      case "disable" -> modify(account, "Disabled.", Mod.replace(Types.NS_ACCOUNT_LOCK, "TRUE"));
+      case "disable" -> disable(account);
       case "enable" -> enable(asShown(account, action));
       case "reset" -> reset(asShown(account, action));
       case "undelete" -> undelete(account);
@@ -57,6 +58,12 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
   private static HttpRefusal changedSinceShown() {
     return new HttpRefusal(
         409, "Not done: the account has changed since this page showed it. See its history.");
+  }
+
+  /** Its condition only takes it to where an Enable is judged, so that the two have one order. */
+  private Desk.Done disable(Entry account) {
+    List<Mod> bar = List.of(Mod.replace(Types.NS_ACCOUNT_LOCK, "TRUE"));
+    return done(writeUnlessChanged(account, bar, _ -> {}), "Disabled.");
   }
 
   /** It would lift a permanent lock too, so that must be one which the page has shown. */
@@ -120,8 +127,19 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
     return new Desk.Done(done.message(), password);
   }
 
-  /** Any edit of the account fails the write, so it is made again after one that is unrelated. */
   private WriteResult writeInSameState(Entry account, List<Mod> mods) {
+    return writeUnlessChanged(
+        account,
+        mods,
+        now -> {
+          if (!DeskView.state(now).equals(DeskView.state(account))) {
+            throw changedSinceShown();
+          }
+        });
+  }
+
+  /** Any edit of the account fails the write, so it is made again unless {@code check} throws. */
+  private WriteResult writeUnlessChanged(Entry account, List<Mod> mods, Consumer<Entry> check) {
     Entry read = account;
     for (int tries = 1; ; tries++) {
       WriteResult result =
@@ -132,9 +150,8 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
           || !result.code().equals(ResultCode.ASSERTION_FAILED)
           || !(view.directory().get(account.id()) instanceof Entry now)) {
         return result;
-      } else if (!DeskView.state(now).equals(DeskView.state(account))) {
-        throw changedSinceShown();
       }
+      check.accept(now);
       read = now;
     }
   }
@@ -167,11 +184,6 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
       throw new HttpRefusal(409, "The account is still in that group, whose memberURL finds it.");
     }
     return done;
-  }
-
-  private Desk.Done modify(Entry account, String outcome, Mod... mods) {
-    return save(
-        new ParsedWrite.Modify(account.dn(), List.of(mods)), unlessRenamed(account), outcome);
   }
 
   private static WriteOptions unlessRenamed(Entry... entries) {

@@ -1,6 +1,5 @@
 package dev.ratchet.ldap.feed;
 
-import dev.ratchet.security.access.Closings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -17,6 +16,7 @@ import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.model.SessionToken;
+import dev.ratchet.security.access.Closings;
 import dev.ratchet.store.RowWatch;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -63,7 +63,9 @@ public final class Feed {
     }
   }
 
-  /** The moment of the next pass. The positions are older than the USN, and that than every read. */
+  /**
+   * The moment of the next pass. The positions are older than the USN, and that than every read.
+   */
   private record Start(long millis, long usn) {}
 
   private final ServingRun run;

@@ -1,8 +1,5 @@
 package dev.ratchet.ldap.feed;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.ratchet.schema.Times;
 import static dev.ratchet.ldap.Clinic.BASE;
 import static dev.ratchet.ldap.Clinic.EVERYONE;
 import static dev.ratchet.ldap.Clinic.PEOPLE;
@@ -36,6 +33,7 @@ import dev.ratchet.ldap.Clinic;
 import dev.ratchet.ldap.Expect;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
+import dev.ratchet.schema.Times;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -53,6 +51,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What each visit to the change feed brings. */
 class FeedTest {
@@ -466,13 +466,17 @@ class FeedTest {
         "objectClass: ratchetAccessRule",
         "ratchetRole: password-reader",
         "member: " + user(5));
-    admin.modify(user(1), new Modification(ModificationType.REPLACE, "userPassword", "a new password"));
+    admin.modify(
+        user(1), new Modification(ModificationType.REPLACE, "userPassword", "a new password"));
     try (LDAPConnection reader = clinic.as(5)) {
       Copy copy = new Copy(reader, user(1), "(objectClass=*)", "userPassword");
       copy.visit();
       long millis = TimeUnit.HOURS.toMillis(hours);
       if (limit.equals("pwdEndTime")) {
-        admin.modify(user(1), new Modification(ModificationType.REPLACE, limit, Times.text(clinic.replica.timeMillis() + millis)));
+        admin.modify(
+            user(1),
+            new Modification(
+                ModificationType.REPLACE, limit, Times.text(clinic.replica.timeMillis() + millis)));
       } else {
         admin.add(
             "dn: cn=limit,cn=config",
@@ -485,9 +489,11 @@ class FeedTest {
       BlockingQueue<String> news = new LinkedBlockingQueue<>();
       if (persists) {
         SearchRequest request =
-            new SearchRequest(new Listener(news), user(1), SearchScope.SUB, copy.filter, "userPassword");
+            new SearchRequest(
+                new Listener(news), user(1), SearchScope.SUB, copy.filter, "userPassword");
         request.addControl(
-            new ContentSyncRequestControl(ContentSyncRequestMode.REFRESH_AND_PERSIST, copy.cookie, false));
+            new ContentSyncRequestControl(
+                ContentSyncRequestMode.REFRESH_AND_PERSIST, copy.cookie, false));
         request.setIntermediateResponseListener(new Listener(news));
         var _ = reader.asyncSearch(request);
         assertThat(news.poll(60, TimeUnit.SECONDS)).isEqualTo("REFRESH_DELETE");

@@ -118,7 +118,8 @@ public final class Closings {
 
   private @Nullable Work step(Work last) {
     return switch (last) {
-      case Scan(Known next, Cursor entries) -> entries.done() ? finish(next) : note(entries.next(), next, last);
+      case Scan(Known next, Cursor entries) ->
+          entries.done() ? finish(next) : note(entries.next(), next, last);
       case Review(Known next, PrimitiveIterator.OfLong changed) ->
           changed.hasNext() ? note(directory.get(changed.nextLong()), next, last) : finish(next);
       case Gathering(Known next, ChangedEntries changes) -> {

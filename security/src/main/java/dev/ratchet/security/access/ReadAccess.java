@@ -249,8 +249,7 @@ public final class ReadAccess implements Reader {
 
   /** Differs if the rules would show the caller something else of the same entries. */
   public int digest() {
-    return RightsDigest.of(
-        rights(), readsSomeSecrets() ? guards() : Stream.empty());
+    return RightsDigest.of(rights(), readsSomeSecrets() ? guards() : Stream.empty());
   }
 
   /** Null if time alone takes no secret from the caller. */
