@@ -10,7 +10,7 @@ from typing import Any
 from trial.faults import LONGEST_RECOVERY, PROBE_LEAD, Fault, Strike, sleep_until
 from trial.machine import Machine, urls
 from trial.meeting import Meeting
-from trial.records import collect_records, running_servers
+from trial.records import collect_records, pack_away, running_servers
 from trial.report import Report
 from trial.usage import Usage
 
@@ -37,9 +37,7 @@ class Act:
         self.meeting = Meeting(machine, machine.plan.reporter)
         self.start = self.meeting.agree_on_time(PROBE_LEAD + 2, patience)
         self.measured_from = self.start + (load.warm_up if load else 0)
-        name = f"{self.start}-{'load' if load else faults[0].verb}"
-        self.folder = machine.records / name
-        self.folder.mkdir()
+        self.folder = machine.new_record(self.start, "load" if load else faults[0].verb)
         self.programs: list[subprocess.Popen[str]] = []
 
     def play(self) -> bool:
@@ -49,7 +47,7 @@ class Act:
         with ThreadPoolExecutor(len(self.faults) + 1) as pool:
             outcomes = pool.map(self.strike, range(len(self.faults)))
             sleep_until(self.measured_from)
-            usage = Usage(self.machine)
+            usage = Usage(self.machine, self.folder)
             usage.start()
             if self.load:
                 self.count_traffic(self.load)
@@ -59,10 +57,14 @@ class Act:
             program.wait()
         own_file = self.folder / f"machine-{self.machine.number}.json"
         own_file.write_text(json.dumps(found))
-        collect_records(self.meeting, LONGEST_RECOVERY + self.patience)
+        collect_records(self.meeting, self.folder, LONGEST_RECOVERY + self.patience)
         if not self.machine.reports:
             return True
-        return Report(self.machine, self.folder, self.measured_from).write(self.faults)
+        passed = Report(self.machine, self.folder, self.measured_from).write(
+            self.faults
+        )
+        pack_away(self.folder)
+        return passed
 
     def strike(self, index: int) -> dict[str, Any]:
         fault = self.faults[index]
@@ -103,7 +105,7 @@ class Act:
         if self.machine.reports:
             plan = self.machine.plan
             cloned = (f.servers(plan) for f in self.faults if f.verb == "clone")
-            clones = {server.clone for servers in cloned for server in servers}
+            clones = {server for servers in cloned for server in servers}
             servers = {*plan.servers, *running_servers(self.machine), *clones}
             words: list[object] = ["bench", "count-traffic", "--seconds", load.seconds]
             words += ["--console", ",".join(server.console for server in servers)]

@@ -16,7 +16,7 @@ from trial.process import ServerProcess, blocked_addresses, blocked_peers, proce
 VERBS = {
     "snapshot": "Pause servers, and copy their disks.",
     "revert": "Kill running servers, and start their snapshots with new tokens.",
-    "clone": "Start a copy of each server's snapshot beside it, as NAME-clone.",
+    "clone": "Start the planned clones of these servers, from their snapshots.",
     "discard": "Kill these servers' clones, and delete them and the snapshots.",
     "kill": "Crash servers.",
     "stop": "Stop servers cleanly.",
@@ -47,9 +47,14 @@ class Fault:
 
     def servers(self, plan: Plan) -> list[Server]:
         chosen = plan.select(self.targets)
-        if self.verb in ("clone", "discard") and any(s.is_clone for s in chosen):
+        if self.verb not in ("clone", "discard"):
+            return chosen
+        if any(server.source for server in chosen):
             sys.exit(f"`{self.verb}` takes servers, and not their clones")
-        return chosen
+        clones = plan.clones_of(chosen)
+        if self.verb == "discard":
+            return chosen + clones
+        return clones or sys.exit(f"the plan has no clones of {self.targets}")
 
 
 def sleep_until(moment: float) -> None:
@@ -99,7 +104,7 @@ class Strike:
 
     def cut(self, side: set[str]) -> None:
         plan = self.machine.plan
-        for site in {server.site for server in self.machine.own(plan.servers)}:
+        for site in {server.site for server in self.machine.own(plan.with_clones)}:
             beyond = (s for s in plan.with_clones if (s.site in side) != (site in side))
             file = blocked_peers(self.machine, site)
             staged = file.with_suffix(".next")
@@ -132,7 +137,7 @@ class Strike:
             killed[process] = time.time()
             process.signal(signal.SIGKILL)
         for process in self.own:
-            process.restore(process)
+            process.restore()
             outage[process] = time.time() - killed[process]
             process.start()
         return {
@@ -142,11 +147,12 @@ class Strike:
 
     def clone(self) -> dict[str, float]:
         runs = {}
-        for source in self.own:
-            clone = ServerProcess(self.machine, source.server.clone)
+        for clone in self.own:
+            if not clone.snapshot_run.exists():
+                raise RuntimeError(f"{clone.server.name} needs `snapshot` and `copy`")
             clone.signal(signal.SIGKILL)
-            clone.restore(source)
-            runs[clone] = source.snapshot_run.read_text()
+            clone.restore()
+            runs[clone] = clone.snapshot_run.read_text()
         return self.start("CLONE", runs)
 
     def start(self, cause: str, runs: dict[ServerProcess, str]) -> dict[str, float]:

@@ -112,6 +112,12 @@ def backlog(machine: Machine, server: Server, changes: int, uniform: bool) -> No
             await_settled(process, lambda now: now["ratchet_applied_usn"] >= changes)
 
 
+def boot(machine: Machine) -> None:
+    """After a power cut. It waits for no other machine."""
+    for process in processes(machine, machine.plan.servers):
+        process.start()
+
+
 def rest(machine: Machine) -> None:
     """A fold rewrites the files that a snapshot holds, and a copy begins it again."""
     for process in ever_started(machine):

@@ -23,8 +23,8 @@ class Kit:
     def pack(self, plan: Plan, checkout: Path) -> None:
         """A kit that is packed again keeps its password and authority, and so its cluster."""
         if self.plan_file.exists():
-            for server in Plan.read(self.plan_file).servers:
-                if server not in plan.servers:
+            for server in Plan.read(self.plan_file).with_clones:
+                if server not in plan.with_clones:
                     sys.exit(f"this plan moves or drops {server.name}; use a new kit")
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
         certify = [checkout / "ratchet", "certificate"]

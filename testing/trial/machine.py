@@ -13,26 +13,38 @@ from trial.plan import Plan, Server
 
 class Machine:
     def __init__(
-        self, kit: Kit, number: int, work: Path, out: Path, spare: Path | None
+        self,
+        kit: Kit,
+        number: int,
+        work: Path,
+        out: Path,
+        spare: Path | None,
+        absent: list[int],
     ) -> None:
         self.kit, self.number, self.work, self.out = kit, number, work, out
         self.spare = spare or work
         self.plan = Plan.read(kit.plan_file)
         if number not in self.plan.machines:
             sys.exit(f"the plan has no machine {number}")
+        # The machines that run this step.
+        self.company = self.plan.machines - set(absent)
         # What all machines get from the one that made it.
         self.shared = work / "shared"
         self.credentials = self.shared / "credentials"
         self.backlog_file = self.shared / "backlog.json"
-        # What the reporter gets from all machines.
-        self.records = work / "records"
-        for folder in (self.shared, self.records, out):
+        for folder in (self.shared, out):
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.program = kit.unpack(work)
 
     @property
     def reports(self) -> bool:
         return self.number == self.plan.reporter
+
+    def new_record(self, start: int, step: str) -> Path:
+        """The one folder for all that a step leaves."""
+        folder = self.out / f"{start}-{step}"
+        folder.mkdir()
+        return folder
 
     def own(self, servers: list[Server]) -> list[Server]:
         return [server for server in servers if server.machine == self.number]

@@ -7,6 +7,7 @@ from argparse import Namespace
 from trial import founding
 from trial.act import Act, Load
 from trial.faults import Fault
+from trial.image import copy_image
 from trial.kit import Kit
 from trial.machine import Machine
 from trial.options import parse
@@ -24,6 +25,10 @@ def run_step(machine: Machine, options: Namespace) -> bool:
         founding.backlog(machine, server, options.changes, options.uniform)
     elif options.step in ("status", "wait"):
         founding.status(machine)
+    elif options.step == "copy":
+        copy_image(machine, machine.plan.select(options.server)[0], options.patience)
+    elif options.step == "boot":
+        founding.boot(machine)
     elif options.step == "rest":
         founding.rest(machine)
     elif options.step == "compare":
@@ -62,13 +67,18 @@ def main() -> None:
                 options.java_opts,
                 options.server_cores,
                 clients[0] if options.reporter is None else options.reporter,
+                dict(options.clones),
             ),
             options.checkout,
         )
         return
     if not kit.plan_file.exists():
         sys.exit(f"{options.kit} is no kit; run `plan`, and copy its folder here")
-    machine = Machine(kit, options.machine, options.work, options.out, options.spare)
+    machine = Machine(
+        kit, options.machine, options.work, options.out, options.spare, options.without
+    )
+    if machine.number not in machine.company:
+        return
     with (machine.work / "steps.lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX if options.step == "wait" else fcntl.LOCK_SH)
         sys.exit(0 if run_step(machine, options) else 1)

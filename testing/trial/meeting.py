@@ -1,12 +1,7 @@
-"""Lets the machines that run one step wait for each other, and hand over files or a time.
+"""Lets the machines that run one step wait for each other, and hand over files or a time."""
 
-The host listens only during a meeting. TLS proves the host, and the kit's password each guest.
-"""
-
-import hmac
 import io
 import socket
-import ssl
 import sys
 import time
 import zipfile
@@ -18,9 +13,8 @@ from pathlib import Path
 from rig import files
 from rig.host import say
 from trial.machine import Machine
-from trial.plan import MEETING_PORTS
+from trial.wire import SILENCE_SECONDS, Door, knock, receive, send
 
-SILENCE_SECONDS = 30
 GUESTS_AT_ONCE = 32
 
 
@@ -29,8 +23,7 @@ class Meeting:
 
     def __init__(self, machine: Machine, host: int) -> None:
         self.machine, self.host = machine, host
-        self.guests = machine.plan.machines - {host}
-        self.password = machine.kit.password_file.read_bytes()
+        self.guests = machine.company - {host}
 
     def agree_on_time(self, lead: int, patience: float) -> int:
         """A second of the epoch, `lead` after the last machine has come."""
@@ -60,26 +53,23 @@ class Meeting:
     def receive_guests(
         self, answer: Callable[[], bytes], deadline: float
     ) -> tuple[bytes, list[bytes]]:
-        tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-        tls.load_cert_chain(self.machine.kit.certificate, self.machine.kit.key)
         present: dict[int, socket.socket] = {}
         messages = []
 
+        door = Door(self.machine)
+
         def admit(plain: socket.socket) -> None:
             with suppress(OSError):  # The guest tries again.
-                plain.settimeout(SILENCE_SECONDS)
-                guest = tls.wrap_socket(plain, server_side=True)
-                if hmac.compare_digest(read(guest, len(self.password)), self.password):
-                    number = int(receive(guest))
-                    messages.append(receive(guest))
-                    present[number] = guest
+                guest = door.admit(plain)
+                number = int(receive(guest))
+                messages.append(receive(guest))
+                present[number] = guest
 
-        door = socket.create_server(("", MEETING_PORTS + self.host), backlog=1024)
-        with ThreadPoolExecutor(GUESTS_AT_ONCE) as pool, door:
-            door.settimeout(0.1)
+        with ThreadPoolExecutor(GUESTS_AT_ONCE) as pool, door.socket:
+            door.socket.settimeout(0.1)
             while self.guests - set(present) and time.time() < deadline:
                 with suppress(TimeoutError):
-                    pool.submit(admit, door.accept()[0])
+                    pool.submit(admit, door.socket.accept()[0])
         said = answer()
         for guest in present.values():
             with guest:
@@ -90,40 +80,20 @@ class Meeting:
         return said, messages
 
     def visit(self, message: bytes, deadline: float) -> bytes:
-        tls = ssl.create_default_context(cafile=self.machine.kit.authority)
-        name, port = self.machine.plan.host(self.host), MEETING_PORTS + self.host
         # The host may have begun to wait only as this machine was about to give up.
         longest = 2 * (deadline - time.time()) + SILENCE_SECONDS
         while True:
             try:
-                plain = socket.create_connection((name, port), SILENCE_SECONDS)
-                plain.settimeout(longest)
-                with tls.wrap_socket(plain, server_hostname=name) as host:
-                    host.sendall(self.password)
+                with knock(self.machine, self.host, SILENCE_SECONDS) as host:
+                    host.settimeout(longest)
                     send(host, b"%d" % self.machine.number)
                     send(host, message)
                     return receive(host)
             except OSError as failure:
                 if time.time() > deadline:
+                    name = self.machine.plan.host(self.host)
                     sys.exit(f"{name} does not run this step: {failure}")
                 time.sleep(0.5)
-
-
-def send(link: socket.socket, message: bytes) -> None:
-    link.sendall(len(message).to_bytes(8, "big") + message)
-
-
-def receive(link: socket.socket) -> bytes:
-    return read(link, int.from_bytes(read(link, 8), "big"))
-
-
-def read(link: socket.socket, length: int) -> bytes:
-    found = bytearray()
-    while len(found) < length:
-        if not (more := link.recv(min(length - len(found), 1 << 16))):
-            raise ConnectionError("the other machine hung up")
-        found += more
-    return bytes(found)
 
 
 def pack(folder: Path) -> bytes:

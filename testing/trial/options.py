@@ -6,7 +6,7 @@ from argparse import Namespace
 from pathlib import Path
 
 from trial.faults import VERBS, Fault
-from trial.plan import MOST_SERVERS, Site
+from trial.plan import EVERYONE, MOST_SERVERS, Site
 
 RANGES = r"\d+(?:-\d+)?(?:,\d+(?:-\d+)?)*"
 
@@ -35,6 +35,13 @@ def fault(text: str) -> Fault:
     return Fault(int(found[1]), found[2], found[3])
 
 
+def clones(text: str) -> tuple[str, list[int]]:
+    found = re.fullmatch(rf"([\w-]+):({RANGES})", text)
+    if not found:
+        raise ArgumentTypeError(f"write '{text}' like north-2:40-69")
+    return found[1], numbers(found[2])
+
+
 def setting(text: str) -> str:
     if "=" not in text:
         raise ArgumentTypeError(f"write '{text}' like cache-size=3G")
@@ -50,6 +57,7 @@ def plan_options(step: ArgumentParser) -> None:
     add("--java-opts", default="-Xmx3g", help="for the servers")
     add("--server-cores", type=int, help="pin each server and clone to so many")
     add("--reporter", type=int, help="a machine; else the first with clients")
+    add("--clones", type=clones, action="append", default=[], metavar="SERVER:MACHINES")
     add("--checkout", type=folder, default=Path(__file__).resolve().parents[2])
 
 
@@ -73,9 +81,10 @@ def parse() -> Namespace:
     add("--kit", type=folder, required=True, help="the folder that `plan` fills")
     add("--machine", type=int, help="this machine's number")
     add("--work", type=folder, help="a folder for this machine's servers")
-    add("--out", type=folder, help="a folder for reports and logs")
+    add("--out", type=folder, help="where each step leaves its folder")
     add("--spare", type=folder, help="another file system, for snapshots and clones")
     add("--patience", type=int, default=90, help="seconds to wait for other machines")
+    add("--without", type=numbers, default=[], help="machines that skip this step")
     steps = parser.add_subparsers(dest="step", required=True, metavar="STEP")
 
     def step(name: str, text: str) -> ArgumentParser:
@@ -96,10 +105,13 @@ def parse() -> Namespace:
         step(verb, text).add_argument(
             "targets", help="sites or servers, with wildcards"
         )
+    copy = step("copy", "Copy a server's snapshot to the machines of its clones.")
+    copy.add_argument("server")
+    step("boot", "Start this machine's servers by itself, as after a power cut.")
     step("rest", "Wait until this machine's servers have folded their layers.")
     step("compare", "Compare all running replicas by their digests.")
     step("check", "On the reporter: judge all answers so far.").add_argument(
-        "targets", nargs="?", default="*,*-clone", help="the servers that are left"
+        "targets", nargs="?", default=EVERYONE, help="the servers that are left"
     )
     step("status", "Print a line for each server of this machine.")
     step("wait", "Wait for the steps that run in the background on this machine.")

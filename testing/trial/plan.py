@@ -2,13 +2,14 @@
 
 import json
 import sys
-from dataclasses import asdict, dataclass, replace
+from dataclasses import asdict, dataclass
 from fnmatch import fnmatchcase
 from functools import cached_property
 from pathlib import Path
 
 LDAP_PORTS, PEER_PORTS, ADMIN_PORTS, MEETING_PORTS = 9000, 11000, 13000, 15000
 MOST_SERVERS = 1000
+EVERYONE = "all"
 
 
 @dataclass(frozen=True)
@@ -26,6 +27,8 @@ class Server:
     machine: int
     host: str
     number: int
+    # For a clone, the server whose snapshot it starts from.
+    source: "Server | None" = None
 
     @property
     def url(self) -> str:
@@ -39,15 +42,6 @@ class Server:
     def console(self) -> str:
         return f"https://{self.host}:{ADMIN_PORTS + self.number}"
 
-    @property
-    def is_clone(self) -> bool:
-        return self.number >= MOST_SERVERS
-
-    @property
-    def clone(self) -> "Server":
-        number = MOST_SERVERS + self.number
-        return replace(self, name=f"{self.name}-clone", number=number)
-
 
 @dataclass(frozen=True)
 class Plan:
@@ -59,6 +53,8 @@ class Plan:
     server_cores: int | None
     # The machine that collects the records, counts the traffic and times heals.
     reporter: int
+    # For each server that is cloned, the machine of each of its clones.
+    clone_machines: dict[str, list[int]]
 
     @staticmethod
     def read(file: Path) -> "Plan":
@@ -74,7 +70,7 @@ class Plan:
     @cached_property
     def machines(self) -> set[int]:
         used = (site.machines + site.client_machines for site in self.sites)
-        return {self.reporter}.union(*used)
+        return {self.reporter}.union(*used, *self.clone_machines.values())
 
     @cached_property
     def servers(self) -> list[Server]:
@@ -89,8 +85,22 @@ class Plan:
         return found
 
     @cached_property
+    def clones(self) -> list[Server]:
+        found: list[Server] = []
+        for pattern, machines in self.clone_machines.items():
+            source = matching(self.servers, pattern)[0]
+            for i, machine in enumerate(machines):
+                name, host = f"{source.name}-{i}-clone", self.host(machine)
+                number = MOST_SERVERS + len(found)
+                found.append(Server(name, source.site, machine, host, number, source))
+        return found
+
+    @cached_property
     def with_clones(self) -> list[Server]:
-        return self.servers + [server.clone for server in self.servers]
+        return self.servers + self.clones
+
+    def clones_of(self, sources: list[Server]) -> list[Server]:
+        return [clone for clone in self.clones if clone.source in sources]
 
     def of_site(self, name: str) -> list[Server]:
         return [server for server in self.servers if server.site == name]
@@ -102,14 +112,16 @@ class Plan:
         return [first[place % len(first)], *nearby] if server in nearby else nearby
 
     def select(self, patterns: str) -> list[Server]:
-        """Each pattern matches sites or servers. Only one that ends in -clone matches clones."""
+        """Each pattern matches sites or servers, or clones if it ends in -clone."""
+        if patterns == EVERYONE:
+            return self.with_clones
         found: list[Server] = []
         for pattern in patterns.split(","):
-            matched = [
-                server
-                for server in self.with_clones
-                if server.is_clone == pattern.endswith("-clone")
-                and (fnmatchcase(server.name, pattern) or server.site == pattern)
-            ]
-            found += matched or sys.exit(f"no site or server matches '{pattern}'")
+            among = self.clones if pattern.endswith("-clone") else self.servers
+            found += matching(among, pattern)
         return list(dict.fromkeys(found))
+
+
+def matching(servers: list[Server], pattern: str) -> list[Server]:
+    found = [s for s in servers if fnmatchcase(s.name, pattern) or s.site == pattern]
+    return found or sys.exit(f"no site or server matches '{pattern}'")

@@ -22,11 +22,13 @@ class ServerProcess:
     def __init__(self, machine: Machine, server: Server) -> None:
         self.machine, self.server = machine, server
         self.home = machine.work / server.name
-        spare = machine.spare / server.name
-        self.data = (spare if server.is_clone else self.home) / "data"
-        self.snapshot = spare / "snapshot"
+        self.data = (
+            (machine.spare if server.source else machine.work) / server.name / "data"
+        )
+        # A snapshot's folder has the disk, and the run that the server then had.
+        self.image = machine.spare / (server.source or server).name / "snapshot"
+        self.snapshot, self.snapshot_run = self.image / "data", self.image / "run"
         self.log, self.gc_log = self.home / "log", self.home / "gc.log"
-        self.snapshot_run = self.home / "snapshot-run"
 
     @property
     def pid(self) -> int | None:
@@ -99,27 +101,41 @@ class ServerProcess:
                 time.sleep(0.002)
 
     def take_snapshot(self) -> None:
-        runs = (key for key in self.metrics() if key.startswith("ratchet_run{"))
-        self.snapshot_run.write_text(next(runs, '""').split('"')[1])
+        runs = [key for key in self.metrics() if key.startswith("ratchet_run_info{")]
+        if not runs:
+            raise RuntimeError(f"{self.server.name} does not say which run it has")
+        self.image.mkdir(parents=True, exist_ok=True)
+        self.snapshot_run.write_text(runs[0].split('"')[1])
         self.signal(signal.SIGSTOP)
         try:
             copy_disk(self.data, self.snapshot)
         finally:
             self.signal(signal.SIGCONT)
 
-    def restore(self, source: "ServerProcess") -> None:
-        """Gives it that server's snapshot, out of the page cache, and a new token."""
-        copy_disk(source.snapshot, self.data)
+    def restore(self) -> None:
+        """Gives it the snapshot, out of the page cache, and a new token."""
+        copy_disk(self.snapshot, self.data)
         self.home.mkdir(exist_ok=True)
         self.new_token()
-        if source.server == self.server:  # A clone shares files with a running server.
+        source = self.server.source
+        # Beside its source, a clone shares files with a running server.
+        if not source or source.machine != self.server.machine:
             files.evict(self.data)
 
     def discard_copies(self) -> None:
-        clone = ServerProcess(self.machine, self.server.clone)
-        clone.signal(signal.SIGKILL)
-        for copy in (clone.data, self.snapshot):
-            shutil.rmtree(copy, ignore_errors=True)
+        if self.server.source:
+            self.signal(signal.SIGKILL)
+            shutil.rmtree(self.data, ignore_errors=True)
+        shutil.rmtree(self.image, ignore_errors=True)
+
+    def news_in_log(self) -> bytes:
+        """What it has logged since the last call."""
+        mark = self.home / "log-read"
+        with self.log.open("rb") as log:
+            log.seek(int(mark.read_text()) if mark.exists() else 0)
+            news = log.read()
+            mark.write_text(str(log.tell()))
+        return news
 
     def metrics(self) -> dict[str, float]:
         """Empty if the server does not answer."""

@@ -1,7 +1,10 @@
 """Brings every machine's recordings and logs to the reporter, and judges them there."""
 
 import json
+import os
 import tarfile
+import time
+from pathlib import Path
 
 from rig.host import say
 from trial.machine import Machine
@@ -10,54 +13,81 @@ from trial.plan import Server
 from trial.process import ever_started
 
 KEPT_LOG_BYTES = 1 << 20
+RUNNING = "running.json"
+SMALL_FILES = ["logs/*", "machine-*", "running-*", "seconds-*"]
 
 
-def collect_records(meeting: Meeting, patience: int) -> None:
+def collect_records(meeting: Meeting, folder: Path, patience: int) -> None:
+    """Every machine keeps its own share too."""
     machine = meeting.machine
-    logs = machine.records / "logs"
-    logs.mkdir(exist_ok=True)
+    logs = folder / "logs"
+    logs.mkdir()
     own = ever_started(machine)
     for process in own:
-        end = process.log.read_bytes()[-KEPT_LOG_BYTES:]
-        (logs / process.server.name).write_bytes(end)
+        (logs / process.server.name).write_bytes(
+            process.news_in_log()[-KEPT_LOG_BYTES:]
+        )
     running = " ".join(process.server.name for process in own if process.pid)
-    (machine.records / f"running-{machine.number}").write_text(running)
-    meeting.collect(machine.records, patience)
+    (folder / f"running-{machine.number}").write_text(running)
+    meeting.collect(folder, patience)
     if machine.reports:
-        with tarfile.open(machine.out / "logs.tar.gz", "w:gz") as archive:
-            archive.add(logs, "logs")
+        note_running(machine, folder)
+
+
+def pack_away(folder: Path) -> None:
+    """Hundreds of machines' small files become one. Recordings and reports stay beside it."""
+    names = [name for pattern in SMALL_FILES for name in sorted(folder.glob(pattern))]
+    with tarfile.open(folder / "machines.tar.xz", "w:xz") as archive:
+        for name in names:
+            archive.add(name, name.relative_to(folder))
+            name.unlink()
+    (folder / "logs").rmdir()
+
+
+def note_running(machine: Machine, folder: Path) -> None:
+    """What the reporter last heard from each machine."""
+    heard = last_heard(machine)
+    heard |= {file.name: file.read_text().split() for file in folder.glob("running-*")}
+    (machine.out / RUNNING).write_text(json.dumps(heard))
+
+
+def last_heard(machine: Machine) -> dict[str, list[str]]:
+    file = machine.out / RUNNING
+    return json.loads(file.read_text()) if file.exists() else {}
 
 
 def running_servers(machine: Machine) -> list[Server]:
-    """As the reporter last heard."""
-    lists = machine.records.glob("running-*")
-    names = {name for file in lists for name in file.read_text().split()}
+    names = {name for names in last_heard(machine).values() for name in names}
     return [server for server in machine.plan.with_clones if server.name in names]
 
 
 def compare(machine: Machine, patience: int) -> bool:
     """Afterwards any replica speaks for all, so most machines can be given back."""
-    collect_records(Meeting(machine, machine.plan.reporter), patience)
+    meeting = Meeting(machine, machine.plan.reporter)
+    folder = machine.new_record(meeting.agree_on_time(0, patience), "compare")
+    collect_records(meeting, folder, patience)
     if not machine.reports:
         return True
+    pack_away(folder)
     servers = running_servers(machine)
     cluster = ["--url", servers[0].console, "--credentials", machine.credentials]
     names = (server.name for server in servers)
     differ, comparison = machine.output_of("verify", *cluster, *names)
     print(*comparison.splitlines()[-5:], sep="\n")
-    (machine.out / "compare.txt").write_text(comparison)
+    (folder / "report.txt").write_text(comparison)
     return not differ
 
 
 def check(machine: Machine, remaining: list[Server]) -> bool:
-    """Holds every answer so far against two of those replicas, read whole."""
+    """Holds every answer so far against two whole reads, each shared by half of those replicas."""
     if not machine.reports:
         return True
     servers = [server for server in running_servers(machine) if server in remaining]
+    folder = machine.new_record(int(time.time()), "check")
     say(f"checking {len(servers)} running servers")
     words = [*machine.bench("check", servers), *machine.backlog(), "--json"]
-    words += ["--scan", 2, "--by-unit", "--threads", 4, "--timeout", 120]
-    words += machine.records.glob("*/*.rec")
+    words += ["--scan", 2, "--by-unit", "--threads", os.cpu_count(), "--timeout", 120]
+    words += machine.out.glob("*/*.rec")
     promises = json.loads(machine.output_of(*words)[1] or "{}").get("promises", [])
     lines = []
     for promise in promises:
@@ -65,5 +95,5 @@ def check(machine: Machine, remaining: list[Server]) -> bool:
         lines.append(f"{promise['promise']:14} {verdict}: {promise['evidence']}")
         lines += (f"    {example}" for example in promise["examples"])
     print(*lines, sep="\n", flush=True)
-    (machine.out / "check.txt").write_text("".join(f"{line}\n" for line in lines))
+    (folder / "report.txt").write_text("".join(f"{line}\n" for line in lines))
     return bool(promises) and all(each["kept"] for each in promises)

@@ -1,6 +1,7 @@
 """The report on one act, from the records of all machines."""
 
 import json
+import math
 import os
 import re
 import statistics
@@ -31,7 +32,7 @@ class Report:
 
     def write(self, faults: list[Fault]) -> bool:
         """False after a wrong answer, a needless failure, a late recovery or no record."""
-        if absent := len(self.machine.plan.machines) - len(self.machines):
+        if absent := len(self.machine.company) - len(self.machines):
             self.fail(f"{absent} machines sent no records")
         self.clients(faults)
         self.lines.append("")
@@ -40,7 +41,7 @@ class Report:
         self.usage()
         self.logs()
         text = "\n".join(self.lines)
-        (self.machine.out / f"{self.folder.name}.txt").write_text(text + "\n")
+        (self.folder / "report.txt").write_text(text + "\n")
         print(text)
         return self.passed
 
@@ -59,7 +60,7 @@ class Report:
         if not recordings:
             return
         text = self.machine.output_of("bench", "report", "--timeline", *recordings)[1]
-        (self.machine.out / f"{self.folder.name}.timeline").write_text(text)
+        (self.folder / "timeline.txt").write_text(text)
         self.lines += (n for n in text.splitlines() if not re.match(r"\d+ \|", n))
         if "wrong answers: 0" not in self.lines:
             self.fail("not every answer was right")
@@ -105,7 +106,9 @@ class Report:
             slowest = ", ".join(f"{name} {s:.1f}" for s, name in times[:-4:-1])
             end = "caught up" if fault.verb == "heal" else "saved a write"
             median = times[len(times) // 2][0]
-            line += f": {len(times)} {end}, median {median:.1f} s; slowest {slowest}"
+            most = times[math.ceil(0.9 * len(times)) - 1][0]
+            line += f": {len(times)} {end}, median {median:.1f} s, 90% {most:.1f} s"
+            line += f"; slowest {slowest}"
         self.lines.append(line)
         if fault.verb == "heal" and times and times[-1][0] > CONVERGES_WITHIN:
             self.fail(f"the heal took over {CONVERGES_WITHIN} s")
@@ -118,8 +121,6 @@ class Report:
         for machine in self.machines:
             for figure, subjects in machine["usage"].items():
                 figures[figure] |= subjects
-        whole = self.machine.out / f"{self.folder.name}.usage.json"
-        whole.write_text(json.dumps(figures))
         self.lines += ["", f"{'':26} {'median':>8} {'highest mean':>12}{'peak':>24}"]
         for figure, subjects in sorted(figures.items()):
             median = statistics.median(each["mean"] for each in subjects.values())
@@ -133,7 +134,7 @@ class Report:
         since = utc(self.measured_from)
         shapes: Counter[str] = Counter()
         slow = []
-        for log in (self.machine.records / "logs").iterdir():
+        for log in (self.folder / "logs").iterdir():
             for line in log.read_text(errors="replace").splitlines():
                 at, _, text = line.partition(" ")
                 if not re.fullmatch(r"\d{4}-\S+Z", at) or at < since:

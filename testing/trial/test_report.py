@@ -28,8 +28,7 @@ def passes(faults: list[Fault], recovery: float, failed_at: int | None = None) -
     }
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        machine = mock.Mock(out=folder, records=folder)
-        machine.plan.machines = [0]
+        machine = mock.Mock(company={0})
         machine.output_of = lambda *words: (0, outputs[words[2]])
         shares = [{"seconds": {"north": recovery}} for _ in faults]
         record = json.dumps({"faults": shares, "usage": {}})

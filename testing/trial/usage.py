@@ -1,5 +1,6 @@
-"""Samples what a machine and its servers use, once a second."""
+"""Samples what a machine and its servers use. Each second becomes a line of JSON."""
 
+import json
 import os
 import re
 import shutil
@@ -13,52 +14,76 @@ from trial.machine import Machine
 from trial.process import ServerProcess, ever_started
 
 BUSIEST_THREADS = 10
+THREADS = "cores: "
 
 Figures = dict[str, dict[str, float]]
+# By a thread's ID: its name without the number, the seconds that it ran, and those that it waited for a core.
+Threads = dict[str, tuple[str, float, float]]
 
 
 class Usage(threading.Thread):
-    def __init__(self, machine: Machine) -> None:
+    def __init__(self, machine: Machine, folder: Path) -> None:
         super().__init__(daemon=True)
+        self.file = folder / f"seconds-{machine.number}.jsonl"
         self.machine = machine
         self.began = time.time()
         self.done = threading.Event()
         self.samples: dict[str, dict[str, list[float]]] = {}
-        self.cpu_seconds: dict[int, float] = {}
+        self.second: Figures = defaultdict(dict)
+        self.threads: dict[int, Threads] = {}
         self.first_metrics = {p.server: p.metrics() for p in ever_started(machine)}
-        self.first_threads = {p.pid: thread_seconds(p) for p in ever_started(machine)}
 
     def note(self, figure: str, subject: str, value: float) -> None:
         self.samples.setdefault(figure, {}).setdefault(subject, []).append(value)
+        self.second[subject][figure] = round(value, 2)
 
     def run(self) -> None:
         host = self.machine.plan.host(self.machine.number)
-        ticks, sampled = machine_ticks(), time.time()
+        ticks, traffic, sampled = machine_ticks(), machine_traffic(), time.time()
         while not self.done.wait(1):
+            seconds, sampled = time.time() - sampled, time.time()
             before, ticks = ticks, machine_ticks()
             spent = [new - old for new, old in zip(ticks, before)]
             idle, waiting, stolen = (100 * spent[i] / sum(spent) for i in (3, 4, 7))
             self.note("machine busy, %", host, 100 - idle - waiting - stolen)
             self.note("machine waits for disk, %", host, waiting)
             self.note("machine's time stolen, %", host, stolen)
+            before, traffic = traffic, machine_traffic()
+            for way, new, old in zip(("receives", "sends"), traffic, before):
+                self.note(f"machine {way}, MB/s", host, (new - old) / seconds / 1e6)
             disk = shutil.disk_usage(self.machine.work)
             self.note("disk full, %", host, 100 * disk.used / (disk.used + disk.free))
-            seconds, sampled = time.time() - sampled, time.time()
             for process in ever_started(self.machine):
                 with suppress(OSError):  # A fault may end it at any time.
                     self.sample(process, seconds)
+            with self.file.open("a") as file:
+                print(json.dumps({"at": round(sampled, 1), **self.second}), file=file)
+            self.second.clear()
 
     def sample(self, process: ServerProcess, seconds: float) -> None:
         if not (pid := process.pid):
             return
         name = process.server.name
-        stat = stat_fields(Path(f"/proc/{pid}"))
-        used = cpu_seconds(stat)
-        if pid in self.cpu_seconds:
-            self.note("server's cores", name, (used - self.cpu_seconds[pid]) / seconds)
-        self.cpu_seconds[pid] = used
-        resident = int(stat[21]) * os.sysconf("SC_PAGE_SIZE")
-        self.note("server's memory, GB", name, resident / 1e9)
+        resident = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+        self.note(
+            "server's memory, GB", name, resident * os.sysconf("SC_PAGE_SIZE") / 1e9
+        )
+        before, now = self.threads.get(pid), thread_times(pid)
+        self.threads[pid] = now
+        if before is None:
+            return
+        running: dict[str, float] = defaultdict(float)
+        queued = 0.0
+        for thread, (kind, ran, waited) in now.items():
+            _, ran_before, waited_before = before.get(thread, (kind, 0, 0))
+            running[kind] += (ran - ran_before) / seconds
+            queued += (waited - waited_before) / seconds
+        self.note("server's cores", name, sum(running.values()))
+        self.note("threads waiting for a core", name, queued)
+        for kind, cores in running.items():
+            self.note(f"{THREADS}{kind}", name, cores)
+            if not self.second[name][f"{THREADS}{kind}"]:
+                del self.second[name][f"{THREADS}{kind}"]
 
     def note_metrics(self, process: ServerProcess) -> None:
         name, last = process.server.name, process.metrics()
@@ -73,14 +98,6 @@ class Usage(threading.Thread):
         for stage_name, seconds in stages.items():
             self.note(f"slow, s: {stage_name}", name, seconds)
 
-    def note_threads(self, process: ServerProcess) -> None:
-        seconds = time.time() - self.began
-        if seconds > 1 and process.pid in self.first_threads:
-            first, last = self.first_threads[process.pid], thread_seconds(process)
-            spent = sorted((last[kind] - first.get(kind, 0), kind) for kind in last)
-            for used, kind in spent[-BUSIEST_THREADS:]:
-                self.note(f"cores: {kind}", process.server.name, used / seconds)
-
     def finish(self) -> dict[str, Figures]:
         """The mean and the peak of each figure, by server or machine."""
         self.done.set()
@@ -90,32 +107,36 @@ class Usage(threading.Thread):
             for at, pause in re.findall(r"\[(\d+)ms\].* Pause .* ([\d.]+)ms", log):
                 if int(at) / 1000 >= self.began:
                     self.note("collector pause, ms", process.server.name, float(pause))
-            self.note_threads(process)
             self.note_metrics(process)
         found: dict[str, Figures] = defaultdict(dict)
         for figure, subjects in self.samples.items():
             for subject, values in subjects.items():
                 mean = sum(values) / len(values)
                 found[figure][subject] = {"mean": mean, "peak": max(values)}
+        threads = [figure for figure in found if figure.startswith(THREADS)]
+        threads.sort(key=lambda figure: max(s["mean"] for s in found[figure].values()))
+        for figure in threads[:-BUSIEST_THREADS]:
+            del found[figure]
         return found
 
 
-def stat_fields(task: Path) -> list[str]:
-    return (task / "stat").read_text().rpartition(") ")[2].split()
-
-
-def cpu_seconds(stat: list[str]) -> float:
-    return (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK")
-
-
-def thread_seconds(process: ServerProcess) -> dict[str, float]:
-    """The CPU time of its living threads, by name without the number."""
-    found: dict[str, float] = defaultdict(float)
-    for task in Path(f"/proc/{process.pid}").glob("task/*") if process.pid else []:
+def thread_times(pid: int) -> Threads:
+    found: Threads = {}
+    for task in Path(f"/proc/{pid}/task").iterdir():
         with suppress(OSError):
             kind = (task / "comm").read_text().rstrip("-#0123456789\n")
-            found[kind] += cpu_seconds(stat_fields(task))
+            ran, waited, _ = (task / "schedstat").read_text().split()
+            found[task.name] = (kind, int(ran) / 1e9, int(waited) / 1e9)
     return found
+
+
+def machine_traffic() -> list[int]:
+    """The bytes received and sent by the busiest interface, since a tunnel's count twice."""
+    rows = [
+        line.split(":")[1].split()
+        for line in Path("/proc/net/dev").read_text().splitlines()[2:]
+    ]
+    return max(([int(row[0]), int(row[8])] for row in rows), key=sum)
 
 
 def machine_ticks() -> list[int]:

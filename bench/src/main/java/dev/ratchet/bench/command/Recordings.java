@@ -74,7 +74,7 @@ final class Recordings {
     @Option(
         names = "--scan",
         paramLabel = "N",
-        description = "Read only N replicas whole (default: all). Use `digest` beside the others.")
+        description = "Read the directory only N times (default: once for each server). Use `digest` or `ratchet verify` beside that.")
     int scans = Integer.MAX_VALUE;
 
     @Option(
@@ -106,7 +106,7 @@ final class Recordings {
       LoadTarget target = servers.target();
       Report report = new Report();
       for (var url : target.servers().all()) {
-        report.remark(url.toString(), Scan.digest(target, url, scan.kind(), _ -> {}));
+        report.remark(url.toString(), Scan.digest(target, List.of(url), scan.kind(), _ -> {}));
       }
       return output.print(report);
     }

@@ -47,8 +47,8 @@ public final class FinalCheck {
   }
 
   /**
-   * Every server must settle; {@code scans} of them, at least two and evenly spaced, are read
-   * whole.
+   * Every server must settle. The directory is read whole {@code scans} times, and at least twice,
+   * each time from other servers.
    */
   public static List<Verdict> run(LoadTarget target, History history, int scans) {
     return run(target, history, scans, null);
@@ -69,18 +69,22 @@ public final class FinalCheck {
     double settleSeconds = Settling.seconds(target.dialer(), urls, SETTLE_LIMIT);
     FinalCheck check = new FinalCheck(target.hospital(), history, backlog);
     int count = Math.clamp(scans, Math.min(2, urls.size()), urls.size());
-    List<LDAPURL> read =
-        IntStream.range(0, count).mapToObj(i -> urls.get(i * urls.size() / count)).toList();
+    List<List<LDAPURL>> read =
+        IntStream.range(0, count)
+            .mapToObj(i -> urls.subList(i * urls.size() / count, (i + 1) * urls.size() / count))
+            .toList();
     List<String> found =
         Parallel.map(
             read,
             2 * target.threads(),
-            url ->
+            some ->
                 Scan.digest(
-                    target, url, kind, url.equals(read.getFirst()) ? check::note : _ -> {}));
+                    target, some, kind, some.equals(read.getFirst()) ? check::note : _ -> {}));
     Map<String, String> digests = new LinkedHashMap<>();
     for (int i = 0; i < count; i++) {
-      digests.put(read.get(i).toString(), found.get(i));
+      List<LDAPURL> some = read.get(i);
+      boolean shared = kind == Scan.Kind.BY_UNIT && some.size() > 1;
+      digests.put(some.getFirst() + (shared ? " to " + some.getLast() : ""), found.get(i));
     }
     long missingUsers = target.hospital().users() - check.users.sum();
     FinalState state =

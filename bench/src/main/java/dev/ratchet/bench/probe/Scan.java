@@ -10,6 +10,7 @@ import dev.ratchet.bench.wire.ResponseView;
 import dev.ratchet.client.Dialer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /** Reads a whole replica over LDAP, and sums it up in a digest that ignores order. */
@@ -35,20 +36,25 @@ public final class Scan implements ResponseView.Values {
 
   private Scan() {}
 
-  /** {@code observer} may be called by several threads at once. */
+  /**
+   * The servers must be equal, and share the parts among them. {@code observer} may be called by
+   * several threads at once.
+   */
   public static String digest(
-      LoadTarget target, LDAPURL url, Kind kind, Consumer<ResponseView> observer)
+      LoadTarget target, List<LDAPURL> servers, Kind kind, Consumer<ResponseView> observer)
       throws LDAPException {
     Dialer dialer = target.dialer();
+    List<ScanPart> parts =
+        kind == Kind.BY_UNIT
+            ? ScanPart.byUnit(dialer, servers.getFirst(), Hospital.BASE)
+            : List.of(ScanPart.WHOLE);
     List<Scan> scans =
         Parallel.map(
-            kind == Kind.BY_UNIT
-                ? ScanPart.byUnit(dialer, url, Hospital.BASE)
-                : List.of(ScanPart.WHOLE),
+            IntStream.range(0, parts.size()).boxed().toList(),
             target.threads(),
-            part -> {
+            i -> {
               Scan scan = new Scan();
-              part.read(dialer, url, observer.andThen(scan::add));
+              parts.get(i).read(dialer, servers.get(i % servers.size()), observer.andThen(scan::add));
               return scan;
             });
     return "%d entries with digest %016x"
