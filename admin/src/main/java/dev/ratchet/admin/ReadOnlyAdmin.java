@@ -12,7 +12,7 @@ import dev.ratchet.admin.http.Reply;
 import dev.ratchet.admin.status.CertificateWatch;
 import dev.ratchet.admin.status.ClientCertificateFiles;
 import dev.ratchet.admin.status.Metrics;
-import dev.ratchet.admin.status.RedactedDigests;
+import dev.ratchet.admin.status.Digests;
 import dev.ratchet.admin.status.ServiceManager;
 import dev.ratchet.admin.status.StartUpCache;
 import dev.ratchet.admin.syslog.AuditSender;
@@ -49,6 +49,7 @@ import javax.net.ssl.SSLEngine;
 public final class ReadOnlyAdmin implements HttpPort.Handler {
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
+  private final Digests digests = Digests.withoutSecrets();
   private static final long REPORT_MILLIS = 1000;
 
   private final ReadOnlyServer server;
@@ -164,7 +165,7 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
                   Json.read(Positions.class, order.body()),
                   Long.parseLong(parameter.apply("waitMillis"))));
       default ->
-          RedactedDigests.answer(
+          digests.answer(
                   server.directory().orElseThrow(HttpRefusal::notServing),
                   order.uri(),
                   order.body())

@@ -16,7 +16,7 @@ import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.admin.console.Edits;
 import dev.ratchet.admin.http.AdminRequest;
 import dev.ratchet.admin.http.HttpRefusal;
-import dev.ratchet.admin.status.RedactedDigests;
+import dev.ratchet.admin.status.Digests;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.tree.Place;
@@ -153,7 +153,7 @@ record ReadOnlyRoutes(ServedDirectory served) {
   }
 
   /** Empty if the request is this server's own to answer. */
-  Optional<byte[]> passOn(AdminRequest request) throws IOException {
+  Optional<byte[]> passOn(AdminRequest request, Digests redacted) throws IOException {
     String[] target = request.header(ClusterAccess.READ_ONLY_HEADER).split("-", 2);
     String uri = request.head().uri();
     if (target[0].isEmpty()) {
@@ -162,7 +162,7 @@ record ReadOnlyRoutes(ServedDirectory served) {
     served.sessions().requireSecret(request);
     if (target.length == 1) {
       Directory directory = served.server().directory().orElseThrow(HttpRefusal::notServing);
-      return RedactedDigests.answer(directory, uri, request.content());
+      return redacted.answer(directory, uri, request.content());
     }
     return Optional.of(
         Source.of(served.server())

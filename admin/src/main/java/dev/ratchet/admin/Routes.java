@@ -60,6 +60,8 @@ final class Routes implements HttpPort.Handler {
 
   private final Server server;
   private final MaintenanceClaim maintenance = new MaintenanceClaim();
+  private final Digests digests = Digests.ofWholeEntries();
+  private final Digests redacted = Digests.withoutSecrets();
   private final Replicas replicas;
   private final ReplicaOrders orders;
   private final ReplicaPositions positions;
@@ -127,10 +129,6 @@ final class Routes implements HttpPort.Handler {
     response.fail(code, Objects.requireNonNullElse(e.getMessage(), e.toString()));
   }
 
-  private Digests digests(Directory directory) {
-    return new Digests(directory, server.handle().orElseThrow(HttpRefusal::notServing).format());
-  }
-
   private static boolean asksForWrites(AdminRequest request) {
     return request.text("for").equals("writes");
   }
@@ -155,7 +153,7 @@ final class Routes implements HttpPort.Handler {
 
   private Object forAdministrators(String route, AdminRequest request) throws IOException {
     sessions.requireAdministrator(request);
-    if (new ReadOnlyRoutes(served).passOn(request).orElse(null) instanceof byte[] answer) {
+    if (new ReadOnlyRoutes(served).passOn(request, redacted).orElse(null) instanceof byte[] answer) {
       return answer;
     }
     return switch (route) {
@@ -251,24 +249,9 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/lacking" ->
           positions.lacking(
               request.body(Positions.class), Duration.ofMillis(request.number("waitMillis")));
-      case "GET /api/slice" ->
+      case "GET /api/slice", "POST /api/rows", "POST /api/hashes", "POST /api/names" ->
           served.readAsItStands(directory ->
-              digests(directory)
-                  .slice(
-                      request.number("from"),
-                      request.number("to"),
-                      request.number("limit"),
-                      KeySample.parse(request.text("keys")),
-                      request.text("hurry").equals("yes")));
-      case "POST /api/rows" ->
-          served.readAsItStands(d ->
-              digests(d)
-                  .rows(request.body(RowsRequest.class), KeySample.parse(request.text("keys"))));
-      case "POST /api/hashes" ->
-          served.readAsItStands(d -> digests(d).hashes(request.body(Ids.class)));
-      case "POST /api/names" ->
-          served.readAsItStands(d -> digests(d).names(request.body(Ids.class)));
-
+              digests.answer(directory, request.head().uri(), request.content()).orElseThrow());
       case "GET /api/backup" -> {
         replicas.requirePastGate();
         yield Copies.backup(server, beginCopy("backup", request));

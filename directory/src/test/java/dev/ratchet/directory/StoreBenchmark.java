@@ -102,7 +102,6 @@ final class StoreBenchmark {
             directory,
             0,
             Long.MAX_VALUE,
-            /* withDisplacements= */ true,
             UnaryOperator.identity(),
             words.length > 1 ? KeySample.ALL : new KeySample(0),
             ForkJoinPool.commonPool(),

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.api.Messages.Note;
+import dev.ratchet.admin.api.Messages.Positions;
 import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.platform.Json;
@@ -40,6 +41,7 @@ public final class AdminClient {
   private final Duration patience;
   private final String operator;
   private final Consumer<String> warnings;
+  private @Nullable Duration longestSilence;
   private final AtomicBoolean warned = new AtomicBoolean();
   private final Map<ClusterSecret, SSLSocketFactory> sockets = new ConcurrentHashMap<>();
 
@@ -57,6 +59,16 @@ public final class AdminClient {
     this.warnings = warnings;
     this.keyring = keyring;
     this.patience = patience;
+  }
+
+  /**
+   * A client that keeps asking a server whether it is there, while it waits for its work. It gives
+   * up on one that has answered nothing for that long.
+   */
+  public AdminClient bearingSilenceFor(Duration longest) {
+    AdminClient watchful = new AdminClient(keyring, patience, warnings, operator);
+    watchful.longestSilence = longest;
+    return watchful;
   }
 
   public static String encode(String parameter) {
@@ -86,6 +98,15 @@ public final class AdminClient {
 
   /** A POST if there is a body, else a GET. */
   public byte[] bytes(String url, String path, @Nullable Object body) throws IOException {
+    return longestSilence == null
+        ? work(url, path, body)
+        : Vigil.keep(
+            () -> work(url, path, body),
+            () -> ask(url, "position", Positions.class),
+            longestSilence);
+  }
+
+  private byte[] work(String url, String path, @Nullable Object body) throws IOException {
     try (InputStream in = open(url, path, body, WORK_LIMIT).getInputStream()) {
       return in.readAllBytes();
     }

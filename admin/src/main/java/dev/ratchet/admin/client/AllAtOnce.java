@@ -37,7 +37,7 @@ public final class AllAtOnce {
       }
       return results;
     } catch (ExecutionException e) {
-      throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+      throw failed(e);
     } catch (InterruptedException e) {
       throw interrupted();
     }
@@ -64,7 +64,11 @@ public final class AllAtOnce {
     return Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("ask").daemon().factory());
   }
 
-  private static InterruptedIOException interrupted() {
+  static IOException failed(ExecutionException e) {
+    return new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+  }
+
+  static InterruptedIOException interrupted() {
     Thread.currentThread().interrupt();
     return new InterruptedIOException("interrupted");
   }

@@ -59,17 +59,20 @@ public final class Comparison {
    * What was found. If some servers are {@code behind} others, differences may be mere lag.
    *
    * @param changing entries that were rewritten too often to be compared
+   * @param keyShares the index keys of one entry in so many were looked up
    */
   public record Result(
+      List<Member> servers,
       long entries,
+      int keyShares,
       List<Difference> differences,
       long changing,
       Map<Member, List<Member>> behind) {}
 
-  /** The first server sets the ranges. Each catch-up may take as long as {@code wait}. */
+  /** The first server sets the ranges. Each catch-up, and a server's silence, may last as long as {@code wait}. */
   public Comparison(AdminClient client, List<Member> servers, Duration wait) {
-    this.client = client;
-    this.servers = servers;
+    this.client = client.bearingSilenceFor(wait);
+    this.servers = new ArrayList<>(servers);
     this.wait = wait;
   }
 
@@ -107,7 +110,6 @@ public final class Comparison {
         AllAtOnce.map(
             IntStream.range(0, servers.size()).boxed().toList(),
             i -> tries.get(i).to() == to ? tries.get(i) : slice(servers.get(i), from, to, -1));
-    entries += first.entries();
 
     List<BitSet> differing = slices.stream().map(first::differingBuckets).toList();
     BitSet anywhere = new BitSet();
@@ -125,7 +127,17 @@ public final class Comparison {
     if (suspects.size() >= MAX_SUSPECTS) {
       settle();
     }
+    entries += first.entries();
     return to;
+  }
+
+  public List<Member> servers() {
+    return List.copyOf(servers);
+  }
+
+  /** Goes on without a server that has failed. The call that failed can then be made again. */
+  public void leaveOut(Member server) {
+    servers.remove(server);
   }
 
   /** Has these entries examined again, wherever their IDs lie. */
@@ -139,7 +151,7 @@ public final class Comparison {
 
   public Result finish() throws IOException {
     settle();
-    return new Result(entries, differences, changing, behind);
+    return new Result(List.copyOf(servers), entries, keys.shares(entries), differences, changing, behind);
   }
 
   private Slice slice(Member server, long from, long to, int limit) throws IOException {
@@ -184,8 +196,8 @@ public final class Comparison {
   private void settle() throws IOException {
     while (!suspects.isEmpty()) {
       List<Long> some = suspects.stream().limit(MAX_SUSPECTS).toList();
-      some.forEach(suspects::remove);
       settle(some);
+      some.forEach(suspects::remove);
     }
   }
 
@@ -204,9 +216,7 @@ public final class Comparison {
       }
       open = now;
     }
-    if (behind.isEmpty()) {
-      changing += open.size();
-    } else {
+    if (!behind.isEmpty()) {
       certain.putAll(open);
     }
     Map<String, String> names = new HashMap<>();
@@ -220,6 +230,7 @@ public final class Comparison {
         names.putAll(client.post(server.adminUrl(), "names", new Ids(unnamed), Names.class).dns());
       }
     }
+    changing += behind.isEmpty() ? open.size() : 0;
     certain.forEach((id, versions) ->
         differences.add(
             new Difference(id, names.getOrDefault(id.toString(), "entry " + id), versions)));

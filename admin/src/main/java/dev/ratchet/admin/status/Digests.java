@@ -9,45 +9,139 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.verify.EntryDigests;
 import dev.ratchet.directory.verify.KeySample;
-import dev.ratchet.model.Format;
+import dev.ratchet.platform.Json;
+import dev.ratchet.readonly.source.Redaction;
+import dev.ratchet.schema.Schema;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /**
- * One server's side of a {@link Comparison}. It keeps nothing between requests.
- *
- * @param format the cluster's
- * @param view gives what counts of a stored record
+ * One server's side of a {@link Comparison}. Under load nearly every slice leads to more questions,
+ * so the hashes of the last few are kept, and each entry is read once.
  */
-public record Digests(Directory directory, int format, UnaryOperator<byte[]> view) {
+public final class Digests {
   /** The scan can feed no more. */
   private static final int HASHERS = 3;
 
-  public Digests(Directory directory, int format) {
-    this(directory, format, UnaryOperator.identity());
+  private static final int KEPT_SLICES = 3;
+  private static final long NO_LIMIT = -1;
+
+  /** Gives what counts of a stored record. */
+  private final Function<Schema, UnaryOperator<byte[]>> view;
+
+  private final SequencedMap<Start, Hashes> kept = new LinkedHashMap<>();
+
+  private record Start(long from, KeySample keys) {}
+
+  /** Pairs of ID and hash, for all entries from some ID up to {@code to}. */
+  private record Hashes(long to, long[] pairs) {}
+
+  private Digests(Function<Schema, UnaryOperator<byte[]>> view) {
+    this.view = view;
   }
 
-  /**
-   * The digest of a range, which ends early after {@code limit} entries. In a hurry it takes
-   * several cores.
-   */
-  public byte[] slice(long from, long to, long limit, KeySample keys, boolean hurry) {
-    var sum =
+  public static Digests ofWholeEntries() {
+    return new Digests(_ -> UnaryOperator.identity());
+  }
+
+  /** For either side of a comparison between a read-only server and its source. */
+  public static Digests withoutSecrets() {
+    return new Digests(schema -> record -> new Redaction(schema).ofRecord(record));
+  }
+
+  /** Empty if the request is no part of a comparison. */
+  public Optional<byte[]> answer(Directory directory, String uri, byte[] body) {
+    QueryStringDecoder target = new QueryStringDecoder(uri);
+    return Optional.ofNullable(
+        switch (target.path()) {
+          case "/api/slice" -> slice(directory, target).encode();
+          case "/api/rows" -> bytes(rows(directory, Json.read(RowsRequest.class, body), keys(target)));
+          case "/api/hashes" ->
+              bytes(LongStream.of(Json.read(Ids.class, body).ids()).map(id -> hash(directory, id)));
+          case "/api/names" -> Json.write(names(directory, Json.read(Ids.class, body)));
+          default -> null;
+        });
+  }
+
+  /** A request with a limit begins a slice. One without asks again, up to another ID. */
+  private Slice slice(Directory directory, QueryStringDecoder target) {
+    Start start = new Start(number(target, "from"), keys(target));
+    long to = number(target, "to");
+    long limit = number(target, "limit");
+    boolean hurry = target.parameters().containsKey("hurry");
+    Hashes hashes =
+        limit == NO_LIMIT
+            ? upTo(directory, start, to, hurry)
+            : keep(start, scan(directory, start, to, limit, hurry));
+    long last = Math.min(to, hashes.to());
+    long[] buckets = new long[Slice.BUCKETS];
+    long[] pairs = hashes.pairs();
+    int at = 0;
+    for (; at < pairs.length && pairs[at] <= last; at += 2) {
+      buckets[Slice.bucket(pairs[at])] += pairs[at + 1] ^ pairs[at];
+    }
+    return new Slice(last, at / 2, buckets);
+  }
+
+  /** Pairs of ID and hash. */
+  private LongStream rows(Directory directory, RowsRequest request, KeySample keys) {
+    BitSet buckets = BitSet.valueOf(request.bucketBits());
+    long[] pairs = upTo(directory, new Start(request.from(), keys), request.to(), false).pairs();
+    LongStream.Builder rows = LongStream.builder();
+    for (int at = 0; at < pairs.length && pairs[at] <= request.to(); at += 2) {
+      if (buckets.get(Slice.bucket(pairs[at]))) {
+        rows.add(pairs[at]).add(pairs[at + 1]);
+      }
+    }
+    return rows.build();
+  }
+
+  /** What is kept of a slice, with whatever that lacks up to {@code to}. */
+  private Hashes upTo(Directory directory, Start start, long to, boolean hurry) {
+    Hashes known = recall(start);
+    if (known.to() >= to) {
+      return known;
+    }
+    Hashes rest = scan(directory, new Start(known.to() + 1, start.keys()), to, NO_LIMIT, hurry);
+    LongStream both = LongStream.concat(LongStream.of(known.pairs()), LongStream.of(rest.pairs()));
+    return keep(start, new Hashes(to, both.toArray()));
+  }
+
+  private synchronized Hashes recall(Start start) {
+    return kept.getOrDefault(start, new Hashes(start.from() - 1, new long[0]));
+  }
+
+  private synchronized Hashes keep(Start start, Hashes hashes) {
+    kept.putLast(start, hashes);
+    if (kept.size() > KEPT_SLICES) {
+      kept.pollFirstEntry();
+    }
+    return hashes;
+  }
+
+  /** It ends early after {@code limit} entries. In a hurry it takes several cores. */
+  private Hashes scan(Directory directory, Start start, long to, long limit, boolean hurry) {
+    var found =
         new EntryDigests.Visitor() {
-          final long[] buckets = new long[Slice.BUCKETS];
+          final LongStream.Builder pairs = LongStream.builder();
           long entries;
           long last = to;
 
           @Override
           public boolean visit(long id, long hash) {
-            buckets[Slice.bucket(id)] += hash ^ id;
+            pairs.add(id).add(hash);
             if (++entries == limit) {
               last = id;
             }
@@ -56,34 +150,24 @@ public record Digests(Directory directory, int format, UnaryOperator<byte[]> vie
         };
     try (ExecutorService hashers =
         Executors.newFixedThreadPool(HASHERS, Thread.ofPlatform().name("admin-hash").factory())) {
-      scan(from, to, keys, hurry ? hashers : Runnable::run, sum);
+      EntryDigests.scan(
+          directory,
+          start.from(),
+          to,
+          view.apply(directory.schema()),
+          start.keys(),
+          hurry ? hashers : Runnable::run,
+          found);
     }
-    return new Slice(sum.last, sum.entries, sum.buckets).encode();
+    return new Hashes(found.last, found.pairs.build().toArray());
   }
 
-  /** Pairs of ID and hash. */
-  public byte[] rows(RowsRequest request, KeySample keys) {
-    BitSet buckets = BitSet.valueOf(request.bucketBits());
-    LongStream.Builder pairs = LongStream.builder();
-    scan(
-        request.from(),
-        request.to(),
-        keys,
-        Runnable::run,
-        (id, hash) -> {
-          if (buckets.get(Slice.bucket(id))) {
-            pairs.add(id).add(hash);
-          }
-          return true;
-        });
-    return bytes(pairs.build().toArray());
+  private long hash(Directory directory, long id) {
+    long[] pair = scan(directory, new Start(id, KeySample.ALL), id, NO_LIMIT, false).pairs();
+    return pair.length == 0 ? Comparison.ABSENT : pair[1];
   }
 
-  public byte[] hashes(Ids request) {
-    return bytes(LongStream.of(request.ids()).map(this::hash).toArray());
-  }
-
-  public Names names(Ids request) {
+  private static Names names(Directory directory, Ids request) {
     Map<String, String> dns = new HashMap<>();
     for (long id : request.ids()) {
       Entry entry = directory.get(id);
@@ -94,30 +178,16 @@ public record Digests(Directory directory, int format, UnaryOperator<byte[]> vie
     return new Names(dns);
   }
 
-  private long hash(long id) {
-    long[] found = {Comparison.ABSENT};
-    scan(
-        id,
-        id,
-        KeySample.ALL,
-        Runnable::run,
-        (_, hash) -> {
-          found[0] = hash;
-          return false;
-        });
-    return found[0];
+  private static KeySample keys(QueryStringDecoder target) {
+    return new KeySample(number(target, "keys"));
   }
 
-  /**
-   * Servers of older formats hash no displacements. The format rises by a journal record, so a
-   * comparison takes that for one more change on its way.
-   */
-  private void scan(
-      long from, long to, KeySample keys, Executor hashers, EntryDigests.Visitor visitor) {
-    EntryDigests.scan(directory, from, to, format >= Format.FOURTH, view, keys, hashers, visitor);
+  private static long number(QueryStringDecoder target, String name) {
+    return Long.parseLong(target.parameters().getOrDefault(name, List.of("")).getFirst());
   }
 
-  private static byte[] bytes(long[] values) {
+  private static byte[] bytes(LongStream numbers) {
+    long[] values = numbers.toArray();
     ByteBuffer out = ByteBuffer.allocate(values.length * Long.BYTES);
     out.asLongBuffer().put(values);
     return out.array();

@@ -36,7 +36,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
-      description = "How long to wait for servers that are starting or behind. Default: 20.")
+      description = "How long to wait for servers that are starting, behind or silent. Default: 20.")
   int waitSeconds = 20;
 
   @Option(
@@ -106,8 +106,8 @@ public final class VerifyCommand implements Callable<Integer> {
     System.out.println(
         name + ", which is read-only, and " + report.source() + " without its secrets:");
     List<Member> both = List.of(report.redactedSource(), report.server());
-    Comparison.Result result = compare(new Comparison(connection.client(), both, wait));
-    print(result, both.size());
+    Comparison.Result result = compare(new Comparison(connection.client(), both, wait), () -> false);
+    print(result);
     return result.differences().isEmpty() && result.behind().isEmpty();
   }
 
@@ -124,10 +124,27 @@ public final class VerifyCommand implements Callable<Integer> {
     if (servers.size() < 2) {
       throw new IOException("there are not two serving servers to compare");
     }
-    Comparison.Result result = compare(new Comparison(connection.client(), servers, wait));
-    print(result, servers.size());
+    Comparison comparison = new Comparison(connection.client(), servers, wait);
+    Comparison.Result result = compare(comparison, () -> leaveOutFailed(connection, comparison));
+    print(result);
     boolean equal = result.differences().isEmpty() && result.behind().isEmpty();
-    return equal && servers.size() == reports.size();
+    return equal && result.servers().size() == reports.size();
+  }
+
+  /** False if none has failed, or too few are left. */
+  private static boolean leaveOutFailed(ClusterOptions.Connection connection, Comparison comparison)
+      throws IOException {
+    List<Member> before = comparison.servers();
+    for (ServerReport report : connection.survey().servers()) {
+      for (Member server : before) {
+        if (!report.serving() && server.address().equals(report.server().address())) {
+          System.out.println(server.name() + " was not compared to the end: it is " + report.state());
+          comparison.leaveOut(server);
+        }
+      }
+    }
+    int left = comparison.servers().size();
+    return left >= 2 && left < before.size();
   }
 
   private List<ServerReport> chosen(ClusterReport cluster) {
@@ -140,24 +157,39 @@ public final class VerifyCommand implements Callable<Integer> {
     return names.isEmpty() ? cluster.readOnly() : cluster.readOnlyAmong(names);
   }
 
-  private Comparison.Result compare(Comparison comparison) throws IOException {
+  /** Says whether a comparison that has failed can go on. */
+  private interface Remedy {
+    boolean helps() throws IOException;
+  }
+
+  private Comparison.Result compare(Comparison comparison, Remedy remedy) throws IOException {
     comparison.hurry();
     if (allKeys) {
       comparison.checkAllKeys();
     }
-    comparison.catchUp();
     long reported = System.nanoTime();
-    for (long last = -1; last != Long.MAX_VALUE; ) {
-      last = comparison.compare(last + 1, SLICE_ENTRIES);
+    for (long last = -1; ; ) {
+      try {
+        if (last == Long.MAX_VALUE) {
+          return comparison.finish();
+        }
+        if (last < 0) {
+          comparison.catchUp();
+        }
+        last = comparison.compare(last + 1, SLICE_ENTRIES);
+      } catch (IOException e) {
+        if (!remedy.helps()) {
+          throw e;
+        }
+      }
       if (System.nanoTime() - reported > PROGRESS_EVERY.toNanos()) {
         reported = System.nanoTime();
         System.err.println("Compared " + Wording.number(comparison.entriesSoFar()) + " entries...");
       }
     }
-    return comparison.finish();
   }
 
-  private static void print(Comparison.Result result, int servers) {
+  private static void print(Comparison.Result result) {
     result
         .behind()
         .forEach((server, sources) ->
@@ -190,7 +222,12 @@ public final class VerifyCommand implements Callable<Integer> {
     } else {
       System.out.printf(
           "Identical: %s on each of %d servers, configuration included.%n",
-          Wording.count(result.entries(), "entry", "entries"), servers);
+          Wording.count(result.entries(), "entry", "entries"), result.servers().size());
+      if (result.keyShares() > 1) {
+        System.out.printf(
+            "The indexes were checked for a sample of one entry in %d. --all-keys checks all.%n",
+            result.keyShares());
+      }
     }
   }
 

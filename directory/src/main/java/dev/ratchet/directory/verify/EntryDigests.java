@@ -46,7 +46,6 @@ public final class EntryDigests {
   }
 
   private final PublishedState published;
-  private final boolean withDisplacements;
   private final UnaryOperator<byte[]> view;
   private final CachedStore store;
   private final AtomicLongArray liveGroups;
@@ -55,12 +54,10 @@ public final class EntryDigests {
   private EntryDigests(
       PublishedState published,
       long span,
-      boolean withDisplacements,
       UnaryOperator<byte[]> view,
       KeySample keys) {
     this.view = view;
     this.published = published;
-    this.withDisplacements = withDisplacements;
     store = published.store();
     liveGroups = new AtomicLongArray((int) Math.min(span, REMEMBERED_GROUPS - 1) + 1);
     derived = new DerivedState(published, this::groupLives, keys.among(published.entries()));
@@ -75,7 +72,6 @@ public final class EntryDigests {
         directory,
         fromId,
         toId,
-        /* withDisplacements= */ true,
         UnaryOperator.identity(),
         KeySample.ALL,
         Runnable::run,
@@ -91,7 +87,6 @@ public final class EntryDigests {
       Directory directory,
       long fromId,
       long toId,
-      boolean withDisplacements,
       UnaryOperator<byte[]> view,
       KeySample keys,
       Executor hashers,
@@ -101,7 +96,7 @@ public final class EntryDigests {
       return;
     }
     try {
-      new EntryDigests(directory.published(), toId - from, withDisplacements, view, keys)
+      new EntryDigests(directory.published(), toId - from, view, keys)
           .scan(from, toId, hashers, visitor);
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
@@ -186,7 +181,7 @@ public final class EntryDigests {
           if (row.isGroup()) {
             addNamedMembers(id, sha);
           }
-          int displacement = withDisplacements ? displacements.of(row) : 0;
+          int displacement = displacements.of(row);
           if (displacement != 0) {
             sha.update((byte) displacement);
           }

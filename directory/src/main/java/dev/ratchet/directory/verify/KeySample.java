@@ -15,14 +15,13 @@ public record KeySample(long turn) {
   private static final int MIN_ENTRIES = 2048;
   private static final int MAX_SHARES = 256;
 
-  /** From a request's parameter, which a command of format 3 leaves empty. */
-  public static KeySample parse(String turn) {
-    return new KeySample(turn.isEmpty() ? 0 : Long.parseLong(turn));
+  /** In a directory of that size, the keys of one entry in so many are looked up. */
+  public int shares(long entries) {
+    return turn < 0 ? 1 : Integer.highestOneBit(Math.clamp(entries / MIN_ENTRIES, 1, MAX_SHARES));
   }
 
   LongPredicate among(long entries) {
-    int shares =
-        turn < 0 ? 1 : Integer.highestOneBit(Math.clamp(entries / MIN_ENTRIES, 1, MAX_SHARES));
+    int shares = shares(entries);
     return id -> Math.floorMod(Keys.hash(Keys.number(id)), shares) == Math.floorMod(turn, shares);
   }
 }

@@ -245,7 +245,6 @@ class DerivedStateTest {
         faulty.directory,
         0,
         Long.MAX_VALUE,
-        /* withDisplacements= */ false,
         UnaryOperator.identity(),
         new KeySample(0),
         Runnable::run,

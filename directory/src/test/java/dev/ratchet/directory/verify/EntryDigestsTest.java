@@ -57,8 +57,9 @@ class EntryDigestsTest {
 
   @Test
   void aHiddenTreeShowsAtItsTop() {
+    Map<Long, Long> before = store.digest();
     store.write(new Op.HideTree(unit, EntryId.BASE, 0));
-    assertThat(differingFrom(store.digest(), false)).containsExactly(unit);
+    assertThat(differingFrom(before)).containsExactly(unit);
   }
 
   @Test
@@ -72,8 +73,6 @@ class EntryDigestsTest {
 
   private void assertOnlyDisplaced(Long... ids) {
     Map<Long, Long> sound = store.digest();
-    assertThat(differingFrom(sound, false)).as("from older formats").containsExactly(ids);
-
     PublishedState published = store.directory.published();
     Anomalies anomalies = published.anomalies();
     KeyValueBatch forgetting = new KeyValueBatch();
@@ -81,16 +80,15 @@ class EntryDigestsTest {
     anomalies.suspects().forEach(id -> anomalies.clear(id, forgetting));
     published.write(forgetting);
     published.asWriter(published::reconfigure);
-    assertThat(differingFrom(sound, true)).containsExactly(ids);
+    assertThat(differingFrom(sound)).containsExactly(ids);
   }
 
-  private List<Long> differingFrom(Map<Long, Long> hashes, boolean withDisplacements) {
+  private List<Long> differingFrom(Map<Long, Long> hashes) {
     List<Long> ids = new ArrayList<>();
     EntryDigests.scan(
         store.directory,
         0,
         Long.MAX_VALUE,
-        withDisplacements,
         UnaryOperator.identity(),
         KeySample.ALL,
         Runnable::run,

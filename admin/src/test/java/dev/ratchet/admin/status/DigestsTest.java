@@ -1,0 +1,66 @@
+package dev.ratchet.admin.status;
+
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.modify;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.admin.api.Messages.RowsRequest;
+import dev.ratchet.admin.api.Slice;
+import dev.ratchet.platform.Json;
+import dev.ratchet.write.fixture.WritableStore;
+import java.nio.file.Path;
+import java.util.BitSet;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DigestsTest {
+  private static final long END = Long.MAX_VALUE;
+
+  @AutoClose WritableStore server;
+  private final Digests digests = Digests.ofWholeEntries();
+
+  @BeforeEach
+  void load(@TempDir Path folder) throws Exception {
+    server = new WritableStore(folder);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5, 1000})
+  void whatIsKeptAnswersAsAScanDoes(int limit) {
+    for (long to : new long[] {slice(Digests.ofWholeEntries(), END, 3).to(), END}) {
+      slice(digests, END, limit);
+      assertThat(rows(digests, to)).isNotEmpty().isEqualTo(rows(Digests.ofWholeEntries(), to));
+      slice(digests, END, limit);
+      assertThat(slice(digests, to, -1).encode())
+          .isEqualTo(slice(Digests.ofWholeEntries(), to, -1).encode());
+    }
+  }
+
+  @Test
+  void rowsAreThoseOfTheLastSlice() {
+    Slice before = slice(digests, END, 1000);
+    byte[] rows = rows(digests, END);
+    server.save(modify(ANN, "replace: title|title: Sister"));
+    assertThat(rows(digests, END)).isEqualTo(rows);
+
+    BitSet differing = slice(digests, END, 1000).differingBuckets(before);
+    assertThat(differing.stream()).containsExactly(Slice.bucket(server.entry(ANN).id()));
+    assertThat(rows(digests, END)).isNotEqualTo(rows);
+  }
+
+  private Slice slice(Digests asked, long to, int limit) {
+    String uri = "/api/slice?from=0&keys=-1&to=" + to + "&limit=" + limit;
+    return Slice.decode(asked.answer(server.directory, uri, new byte[0]).orElseThrow());
+  }
+
+  private byte[] rows(Digests asked, long to) {
+    BitSet all = new BitSet();
+    all.set(0, Slice.BUCKETS);
+    byte[] body = Json.write(new RowsRequest(0, to, all.toLongArray()));
+    return asked.answer(server.directory, "/api/rows?keys=-1", body).orElseThrow();
+  }
+}
