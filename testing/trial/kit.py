@@ -31,6 +31,7 @@ class Kit:
         certify += ["--authority", self.authority.parent]
         if not self.password_file.exists():
             must(*certify, "--new-authority")
+            self.password_file.touch(0o600)
             self.password_file.write_text(secrets.token_hex(16))
         hosts = {f"--host={plan.host(machine)}" for machine in plan.machines}
         must(*certify, *sorted(hosts), "--out", self.key.parent)

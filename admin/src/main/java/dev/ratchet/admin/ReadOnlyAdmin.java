@@ -11,8 +11,8 @@ import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.http.Reply;
 import dev.ratchet.admin.status.CertificateWatch;
 import dev.ratchet.admin.status.ClientCertificateFiles;
-import dev.ratchet.admin.status.Metrics;
 import dev.ratchet.admin.status.Digests;
+import dev.ratchet.admin.status.Metrics;
 import dev.ratchet.admin.status.ServiceManager;
 import dev.ratchet.admin.status.StartUpCache;
 import dev.ratchet.admin.syslog.AuditSender;
@@ -165,7 +165,8 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
                   Json.read(Positions.class, order.body()),
                   Long.parseLong(parameter.apply("waitMillis"))));
       default ->
-          digests.answer(
+          digests
+              .answer(
                   server.directory().orElseThrow(HttpRefusal::notServing),
                   order.uri(),
                   order.body())

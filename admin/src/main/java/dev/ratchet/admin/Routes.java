@@ -3,10 +3,8 @@ package dev.ratchet.admin;
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Messages.Change;
-import dev.ratchet.admin.api.Messages.Ids;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Messages.Positions;
-import dev.ratchet.admin.api.Messages.RowsRequest;
 import dev.ratchet.admin.api.Messages.Settlement;
 import dev.ratchet.admin.api.Messages.SignIn;
 import dev.ratchet.admin.api.Messages.Voucher;
@@ -36,8 +34,6 @@ import dev.ratchet.admin.status.ReadinessCheck;
 import dev.ratchet.admin.status.ReplicaOrders;
 import dev.ratchet.admin.status.ReplicaPositions;
 import dev.ratchet.admin.status.Replicas;
-import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.verify.KeySample;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.reconcile.api.Refusal;
 import dev.ratchet.reconcile.api.Undo;
@@ -153,7 +149,8 @@ final class Routes implements HttpPort.Handler {
 
   private Object forAdministrators(String route, AdminRequest request) throws IOException {
     sessions.requireAdministrator(request);
-    if (new ReadOnlyRoutes(served).passOn(request, redacted).orElse(null) instanceof byte[] answer) {
+    if (new ReadOnlyRoutes(served).passOn(request, redacted).orElse(null)
+        instanceof byte[] answer) {
       return answer;
     }
     return switch (route) {

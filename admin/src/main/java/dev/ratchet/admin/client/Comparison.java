@@ -69,7 +69,10 @@ public final class Comparison {
       long changing,
       Map<Member, List<Member>> behind) {}
 
-  /** The first server sets the ranges. Each catch-up, and a server's silence, may last as long as {@code wait}. */
+  /**
+   * The first server sets the ranges. Each catch-up, and a server's silence, may last as long as
+   * {@code wait}.
+   */
   public Comparison(AdminClient client, List<Member> servers, Duration wait) {
     this.client = client.bearingSilenceFor(wait);
     this.servers = new ArrayList<>(servers);
@@ -151,7 +154,8 @@ public final class Comparison {
 
   public Result finish() throws IOException {
     settle();
-    return new Result(List.copyOf(servers), entries, keys.shares(entries), differences, changing, behind);
+    return new Result(
+        List.copyOf(servers), entries, keys.shares(entries), differences, changing, behind);
   }
 
   private Slice slice(Member server, long from, long to, int limit) throws IOException {

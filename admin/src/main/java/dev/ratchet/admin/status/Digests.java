@@ -67,7 +67,8 @@ public final class Digests {
     return Optional.ofNullable(
         switch (target.path()) {
           case "/api/slice" -> slice(directory, target).encode();
-          case "/api/rows" -> bytes(rows(directory, Json.read(RowsRequest.class, body), keys(target)));
+          case "/api/rows" ->
+              bytes(rows(directory, Json.read(RowsRequest.class, body), keys(target)));
           case "/api/hashes" ->
               bytes(LongStream.of(Json.read(Ids.class, body).ids()).map(id -> hash(directory, id)));
           case "/api/names" -> Json.write(names(directory, Json.read(Ids.class, body)));

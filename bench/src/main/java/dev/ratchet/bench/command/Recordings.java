@@ -74,7 +74,8 @@ final class Recordings {
     @Option(
         names = "--scan",
         paramLabel = "N",
-        description = "Read the directory only N times (default: once for each server). Use `digest` or `ratchet verify` beside that.")
+        description =
+            "Read the directory only N times (default: once for each server). Use `digest` or `ratchet verify` beside that.")
     int scans = Integer.MAX_VALUE;
 
     @Option(

@@ -54,7 +54,9 @@ public final class Scan implements ResponseView.Values {
             target.threads(),
             i -> {
               Scan scan = new Scan();
-              parts.get(i).read(dialer, servers.get(i % servers.size()), observer.andThen(scan::add));
+              parts
+                  .get(i)
+                  .read(dialer, servers.get(i % servers.size()), observer.andThen(scan::add));
               return scan;
             });
     return "%d entries with digest %016x"

@@ -36,7 +36,8 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
-      description = "How long to wait for servers that are starting, behind or silent. Default: 20.")
+      description =
+          "How long to wait for servers that are starting, behind or silent. Default: 20.")
   int waitSeconds = 20;
 
   @Option(
@@ -106,7 +107,8 @@ public final class VerifyCommand implements Callable<Integer> {
     System.out.println(
         name + ", which is read-only, and " + report.source() + " without its secrets:");
     List<Member> both = List.of(report.redactedSource(), report.server());
-    Comparison.Result result = compare(new Comparison(connection.client(), both, wait), () -> false);
+    Comparison.Result result =
+        compare(new Comparison(connection.client(), both, wait), () -> false);
     print(result);
     return result.differences().isEmpty() && result.behind().isEmpty();
   }
@@ -138,7 +140,8 @@ public final class VerifyCommand implements Callable<Integer> {
     for (ServerReport report : connection.survey().servers()) {
       for (Member server : before) {
         if (!report.serving() && server.address().equals(report.server().address())) {
-          System.out.println(server.name() + " was not compared to the end: it is " + report.state());
+          System.out.println(
+              server.name() + " was not compared to the end: it is " + report.state());
           comparison.leaveOut(server);
         }
       }

@@ -52,10 +52,7 @@ public final class EntryDigests {
   private final DerivedState derived;
 
   private EntryDigests(
-      PublishedState published,
-      long span,
-      UnaryOperator<byte[]> view,
-      KeySample keys) {
+      PublishedState published, long span, UnaryOperator<byte[]> view, KeySample keys) {
     this.view = view;
     this.published = published;
     store = published.store();
@@ -68,14 +65,7 @@ public final class EntryDigests {
    * positive.
    */
   public static void scan(Directory directory, long fromId, long toId, Visitor visitor) {
-    scan(
-        directory,
-        fromId,
-        toId,
-        UnaryOperator.identity(),
-        KeySample.ALL,
-        Runnable::run,
-        visitor);
+    scan(directory, fromId, toId, UnaryOperator.identity(), KeySample.ALL, Runnable::run, visitor);
   }
 
   /**
