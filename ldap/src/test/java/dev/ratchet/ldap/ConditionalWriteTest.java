@@ -267,9 +267,9 @@ class ConditionalWriteTest extends OneClinic {
     try (LDAPConnection client = clinic.admin();
         LDAPConnection editor = clinic.admin()) {
       clinic.replica.showTogether(2);
-      long before = clinic.security.lastStampedUsn();
+      long before = clinic.writer.lastStampedUsn();
       var _ = client.asyncModify(modify(user(40), "replace: sn|sn: Plain", null), null);
-      Expect.eventually(() -> clinic.security.lastStampedUsn() > before);
+      Expect.eventually(() -> clinic.writer.lastStampedUsn() > before);
       var swap =
           editor.asyncModify(modify(user(40), "delete: sn|sn: Name40|-|add: sn|sn: x", null), null);
       owner.forward(waiting.join());

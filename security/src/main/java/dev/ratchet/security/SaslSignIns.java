@@ -26,13 +26,13 @@ public final class SaslSignIns {
   /** Kerberos's own allowance. */
   private static final long MOST_SKEW_MILLIS = Duration.ofMinutes(5).toMillis();
 
-  private final Security security;
+  private final Binds binds;
   private final Authenticator authenticator;
   private final Vouchers vouchers;
   private final Configuration configuration;
 
-  SaslSignIns(Security security, Authenticator authenticator, Vouchers vouchers) {
-    this.security = security;
+  SaslSignIns(Binds binds, Authenticator authenticator, Vouchers vouchers) {
+    this.binds = binds;
     this.authenticator = authenticator;
     this.vouchers = vouchers;
     configuration = vouchers.configuration();
@@ -100,6 +100,6 @@ public final class SaslSignIns {
 
   private CompletableFuture<BindResult> bind(
       Supplier<Vouched> voucher, String wanted, String client, String proof) {
-    return security.conclude(authenticator.signIn(voucher, wanted, client), null, client, proof);
+    return binds.conclude(authenticator.signIn(voucher, wanted, client), null, client, proof);
   }
 }

@@ -77,6 +77,7 @@ class BoundValuesTest extends TwoServers {
       assertThat(
               server
                   .security
+                  .writes()
                   .reproduce(server.admin, update, WriteOptions.NONE, "recover")
                   .join()
                   .saved())

@@ -213,7 +213,8 @@ class LockoutTest extends TwoServers {
   /** As follow writes. */
   private void copy(Mod... mods) {
     ParsedWrite update = new ParsedWrite.Modify(server.entry(BOB).dn(), List.of(mods));
-    var result = server.security.reproduce(server.admin, update, WriteOptions.NONE, "follow");
+    var result =
+        server.security.writes().reproduce(server.admin, update, WriteOptions.NONE, "follow");
     assertThat(result.join().saved()).isTrue();
   }
 

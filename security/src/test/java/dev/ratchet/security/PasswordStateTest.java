@@ -124,7 +124,11 @@ class PasswordStateTest extends TwoServers {
   void aGeneratedPasswordIsLongEnough() {
     server.save(policy("pwdMinLength: 21"));
     PasswordResult result =
-        server.security.changePassword(server.admin, BOB, null, null, Requester.STEADFAST).join();
+        server
+            .security
+            .writes()
+            .changePassword(server.admin, BOB, null, null, Requester.STEADFAST)
+            .join();
     assertThat(result.generated()).hasSize(21);
     assertThat(server.signsIn(BOB, new String(result.generated(), UTF_8))).isTrue();
   }

@@ -248,6 +248,7 @@ class PolicyTest {
   private PasswordResult change(Caller caller, String user, String old, String fresh) {
     return server
         .security
+        .writes()
         .changePassword(
             caller,
             user,

@@ -42,7 +42,10 @@ class RenamedAccountTest extends TwoServers {
     server.core.hold();
     var renames = RENAMES.stream().map(server::start).toList();
     var change =
-        server.security.changePassword(bob, null, null, "new".getBytes(UTF_8), Requester.STEADFAST);
+        server
+            .security
+            .writes()
+            .changePassword(bob, null, null, "new".getBytes(UTF_8), Requester.STEADFAST);
     server.core.release();
     assertThat(renames).allMatch(each -> each.join().saved());
     change.join();

@@ -100,6 +100,7 @@ abstract class TwoServers {
             LDIFReader.decodeChangeRecord(true, ldif.split("\\|", -1)), server.directory.schema());
     return server
         .security
+        .writes()
         .reproduce(server.security.operator(), update, WriteOptions.NONE, "recover")
         .join()
         .code()

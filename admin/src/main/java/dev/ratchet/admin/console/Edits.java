@@ -41,7 +41,10 @@ public record Edits(Directory directory, OperatorWrites writes) {
     } catch (LDAPException malformed) {
       String operation = record.getChangeType().getName().replace("moddn", "rename");
       return note(
-          writes.security().refuseMalformed(writes.caller(), operation, record.getDN(), malformed));
+          writes
+              .security()
+              .writes()
+              .refuseMalformed(writes.caller(), operation, record.getDN(), malformed));
     }
   }
 

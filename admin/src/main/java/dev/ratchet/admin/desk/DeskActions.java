@@ -117,7 +117,8 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
 
   /** The help desk knows the new password, so its owner has to change it. */
   private Desk.Done reset(Entry account) {
-    String password = new String(writes.security().choosePassword(account.toString()), UTF_8);
+    String password =
+        new String(writes.security().writes().choosePassword(account.toString()), UTF_8);
     List<Mod> mods =
         List.of(Mod.replace(Types.USER_PASSWORD, password), Mod.replace(Types.PWD_RESET, "TRUE"));
     Desk.Done done =

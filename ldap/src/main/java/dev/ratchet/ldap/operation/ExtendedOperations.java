@@ -99,8 +99,10 @@ public final class ExtendedOperations {
                         run.directory, Objects.requireNonNullElse(change.user(), caller.dn())),
                 () -> {
                   request.audited = true;
-                  return run.security.changePassword(
-                      caller, change.user(), change.old(), change.fresh(), requester);
+                  return run.security
+                      .writes()
+                      .changePassword(
+                          caller, change.user(), change.old(), change.fresh(), requester);
                 }),
         result -> passwordReply(request, result));
   }

@@ -188,6 +188,7 @@ public final class RelayedUpdate {
         case EXTENDED -> {
           PasswordChange change = PasswordChange.of(request);
           yield run.security
+              .writes()
               .changePassword(caller, change.user(), change.old(), change.fresh(), requester)
               .thenApply(result -> ExtendedOperations.passwordReply(request, result));
         }

@@ -112,7 +112,7 @@ public final class Update {
       } catch (LDAPException malformed) {
         String operation = request.operation.name().toLowerCase(Locale.ROOT);
         request.audited = true;
-        return answer(run.security.refuseMalformed(caller, operation, target, malformed));
+        return answer(run.security.writes().refuseMalformed(caller, operation, target, malformed));
       }
       Supplier<CompletableFuture<Supplier<LdapReply>>> submit =
           () -> next.apply(write, options.forRequester(requester)).thenApply(this::replyTo);

@@ -178,7 +178,7 @@ final class RecoveredEntry {
   }
 
   private Schema rehearse(ValuePlan.Write write, @Nullable Entry target) throws LDAPException {
-    return writes.security().rehearse(writes.caller(), write.update(), target, schema);
+    return writes.security().writes().rehearse(writes.caller(), write.update(), target, schema);
   }
 
   private Result refused(Dn dn, LDAPException fault) {

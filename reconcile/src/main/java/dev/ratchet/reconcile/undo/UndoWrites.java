@@ -253,6 +253,7 @@ record UndoWrites(
       var _ =
           writes
               .security()
+              .writes()
               .rehearse(
                   writes.caller(),
                   new ParsedWrite.Modify(entry.dn(), mods),
