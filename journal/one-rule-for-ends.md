@@ -35,7 +35,13 @@ It gets a new stamp, so that it beats a removal which it had not seen. So the st
 | Take the beginning from the break's own stamp | The break with the highest version need not be that of the latest add. |
 | Let a repeat mark a break where its membership began | That voids an end which another site has set in the future. |
 
-Only the last add is kept. Take three sites that are all cut off: one has set an end, the second makes a first add after that time, and the third later repeats the old add. The end then counts, and the member has to be added again.
+Format 5 kept only the last add. Take three sites that are all cut off: one has set an end, the second makes a first add after that time, and the third later repeats the old add. The end then counted, and the member was lost.
+So a repeat of format 6 keeps the last other edit beneath it, and the later of the two beginnings counts (`MemberLink.Beneath`). Only repeats grow, by one stamp.
+
+| Option | Verdict |
+|---|---|
+| Merge every link's beginning by its maximum | Each removal would have to store one, or the order of arrival would matter. And servers that had already folded old adds away would differ from those that meet them late. [Texts](bugs/old-end-hides-a-member-who-was-added-under-her-next-name.md) do merge so, since only new edits give them a beginning. |
+| Let a repeat take the version of whatever it beats as its beginning | That needs no second stamp, but a removal after the end would then begin a lasting membership. |
 
 ## Options
 

@@ -96,6 +96,58 @@ class MergedEndsTest extends TimedGroupServers {
   }
 
   @Test
+  void itAlsoLastsIfAThirdSiteRepeatsTheOldAdd() throws Exception {
+    try (Fixture third = new Fixture(folder, 3, server)) {
+      edit(other, add(CAT));
+      third.core.pull(other.core);
+      edit(other, end(1, CAT));
+      pass(2 * HOUR);
+      edit(server, add(CAT));
+      third.core.now = server.core.now + 1000;
+      edit(third, add(CAT));
+      server.core.pull(third.core);
+      assertAfterHeal(CAT, true);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {BOB, LATE})
+  void aNameThatIsAddedAfterAnEndOutlastsItOnceTheMemberTakesIt(String member) throws Exception {
+    String next = "uid=next,o=h";
+    pass(2 * HOUR);
+    awaitLeaving(server, member);
+    edit(server, add(next));
+    server.save(WritableStore.rename(member, "uid=next", "o=h"));
+    assertAfterHeal(next, true);
+    edit(server, end(1, next));
+    pass(2 * HOUR);
+    assertAfterHeal(next, false);
+  }
+
+  @Test
+  void orOnceSheIsUndeletedUnderIt() {
+    long bob = server.entry(BOB).id();
+    server.save(WritableStore.delete(BOB));
+    pass(2 * HOUR);
+    edit(server, add(BOB));
+    pass(1000);
+    assertThat(server.undelete(BOB, bob).join().saved()).isTrue();
+    assertAfterHeal(BOB, true);
+  }
+
+  @Test
+  void aNameThatIsOnlyAddedAgainAfterAnEndDoesNot() {
+    String temp = "uid=temp,o=h";
+    edit(server, add(temp));
+    heal();
+    other.save(WritableStore.person(temp));
+    edit(other, end(1, temp));
+    pass(2 * HOUR);
+    edit(server, add(temp));
+    assertAfterHeal(temp, false);
+  }
+
+  @Test
   void theEarlierOfTwoEndsCountsAfterItHasCome() throws Exception {
     edit(server, end(1, ANN));
     edit(other, end(9, ANN));

@@ -3,6 +3,7 @@ package dev.ratchet.state;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.state.StampedValues.Element;
+import dev.ratchet.state.StampedValues.Element.Kind;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.MemberKind;
@@ -106,7 +107,10 @@ public final class EntryState {
         case Edit.Replace e -> put(AttributeState.Whole.of(e.attribute(), e.values(), stamp));
         case Edit.Value e ->
             put(e.attribute(), new Element(e.value(), e.present(), e.stampIn(stamp)));
-        case Edit.NamingValue e -> put(e.attribute(), new Element(e.value(), true, stamp, true));
+        case Edit.NamingValue e ->
+            put(
+                e.attribute(),
+                new Element(e.value(), true, stamp, e.keepsLast() ? Kind.COVER : Kind.NAMING));
         case Edit.Condense e -> set(e.attribute()).merge(e.removals());
         case Edit.Restate e ->
             put(AttributeState.Whole.of(e.attribute(), e.values(), e.stampIn(stamp)));
@@ -231,8 +235,8 @@ public final class EntryState {
     int at = find(links, link, MemberLink::order);
     if (at < 0) {
       links.add(-at - 1, link);
-    } else if (!links.get(at).stamp().beats(link.stamp())) {
-      links.set(at, link);
+    } else {
+      links.set(at, links.get(at).merge(link));
     }
   }
 

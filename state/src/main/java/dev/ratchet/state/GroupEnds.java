@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
-import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.Removals;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,27 +27,24 @@ import java.util.stream.Stream;
  * whose coming a server has saved. Safe for any thread.
  */
 public final class GroupEnds {
-  public static final GroupEnds NONE = new GroupEnds(EntryId.NONE);
+  public static final GroupEnds NONE = new GroupEnds();
 
   private static final String RECEIPT = "came ";
 
-  private final long group;
   private final Map<UUID, List<StoredEnd>> byMember = new LinkedHashMap<>();
   private final List<StoredEnd> byTime = new ArrayList<>();
   private final Set<StoredEnd> saved = Collections.newSetFromMap(new IdentityHashMap<>(1));
   private final List<byte[]> receipts = new ArrayList<>();
   private final List<byte[]> unread = new ArrayList<>();
 
-  private GroupEnds(long group) {
-    this.group = group;
-  }
+  private GroupEnds() {}
 
   /** {@code entries} is for the ends that an import has stored with a DN. */
   public static GroupEnds of(Row group, Function<Dn, Optional<UUID>> entries) {
     if (!(group.attribute(Types.MEMBER_END.name()) instanceof AttributeState stored)) {
       return NONE;
     }
-    GroupEnds ends = new GroupEnds(group.id());
+    GroupEnds ends = new GroupEnds();
     if (stored instanceof StampedValues set) {
       set.elements().stream()
           .filter(StampedValues.Element::present)
@@ -161,9 +157,9 @@ public final class GroupEnds {
   }
 
   /** Whether the entry is no member, even if the group still stores it. */
-  public boolean hasEnded(Row member, long now) {
+  public boolean hasEnded(Row member, long now, Predicate<StoredEnd> counts) {
     for (StoredEnd end : isEmpty() ? List.<StoredEnd>of() : of(member.uuid())) {
-      if (hasCome(end, now) && end.countsFor(group, member.state())) {
+      if (hasCome(end, now) && counts.test(end)) {
         return true;
       }
     }

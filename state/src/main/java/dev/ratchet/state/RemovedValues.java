@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Keeps removed values from piling up in a record. Each step is an edit that rides on the entry's
@@ -117,11 +118,19 @@ public final class RemovedValues {
         new Edit.Restate(
             set.name(),
             version,
-            Spellings.standing(set, type).stream()
+            Stream.concat(Spellings.standing(set, type).stream(), coveredFromAfter(version, set))
                 .filter(element -> element.stamp().placeVersion() <= version)
                 .map(Element::value)
                 .toList()),
         new Edit.Condense(set.name(), Removals.of(List.of(FORGOTTEN), version)));
+  }
+
+  /** The values that must be there again if a rename after that version loses. */
+  private static Stream<Element> coveredFromAfter(long version, StampedValues set) {
+    List<Element> words = set.words();
+    return words.isEmpty() || words.getLast().stamp().placeVersion() <= version
+        ? Stream.empty()
+        : words.stream().filter(word -> word.present() && set.isCovered(word));
   }
 
   /** Whether what looks like the set's last replace came from {@link #forget}. */

@@ -9,6 +9,8 @@ import java.util.List;
 
 /** Reads what a {@link StampWriter} wrote. */
 final class StampReader {
+  private static final List<Element.Kind> KINDS = List.of(Element.Kind.values());
+
   private final byte[] record;
   private final ByteReader in;
   private final List<Stamp> seen = new ArrayList<>(4);
@@ -45,9 +47,14 @@ final class StampReader {
     StampedValues set = state.set(attribute);
     for (int at = 0; at < values.size(); ) {
       int end = at + (runs ? in.varInt() : 1);
-      boolean naming = runs && in.flag();
+      int code = runs ? in.unsignedByte() : 0;
+      Element.Kind kind = KINDS.get(code % StampWriter.COVERED);
+      if (code >= StampWriter.COVERED) {
+        set.merge(new Element(in.bytes(), true, read(), kind).under(state.givenStamp));
+        continue;
+      }
       for (Stamp stamp = read(); at < end; at++) {
-        set.merge(new Element(values.get(at), true, stamp, naming).under(state.givenStamp));
+        set.merge(new Element(values.get(at), true, stamp, kind).under(state.givenStamp));
       }
     }
   }

@@ -18,6 +18,11 @@ final class StampWriter {
   /** In place of an attribute's stamp: runs of values follow, each with a length and a stamp. */
   static final int RUNS = 32;
 
+  /**
+   * Added to a run's kind if a rename's word covers it. Its one value follows, and is not counted.
+   */
+  static final int COVERED = 16;
+
   private static final int MAX_REMEMBERED = 16;
 
   final ByteWriter out = new ByteWriter();
@@ -50,26 +55,32 @@ final class StampWriter {
       }
       return;
     }
-    List<Element> live = new ArrayList<>(set.elements());
+    List<Element> live = new ArrayList<>(set.words());
     live.removeIf(element -> !element.present());
     if (!live.isEmpty() && set.isWhole()) {
       write(live.getFirst().stamp());
     } else if (!live.isEmpty()) {
-      writeRuns(live);
+      writeRuns(live, set);
     }
   }
 
-  private void writeRuns(List<Element> live) {
+  private void writeRuns(List<Element> live, StampedValues set) {
     out.varLong(RUNS);
     for (int from = 0, to; from < live.size(); from = to) {
       Element first = live.get(from);
       to = from + 1;
+      if (set.isCovered(first)) {
+        out.varLong(0).unsignedByte(COVERED + first.kind().ordinal()).bytes(first.value());
+        write(first.stamp());
+        continue;
+      }
       while (to < live.size()
           && live.get(to).stamp().compareTo(first.stamp()) == 0
-          && live.get(to).naming() == first.naming()) {
+          && live.get(to).kind() == first.kind()
+          && !set.isCovered(live.get(to))) {
         to++;
       }
-      out.varLong(to - from).flag(first.naming());
+      out.varLong(to - from).unsignedByte(first.kind().ordinal());
       write(first.stamp());
     }
   }

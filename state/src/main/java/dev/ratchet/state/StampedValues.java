@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,19 +21,38 @@ public final class StampedValues implements AttributeState {
   /** Above this many elements, a table finds a value faster than a pass over them. */
   private static final int FEW = 16;
 
-  /** A value's last word. One that is {@code naming} is present only under its rename's name. */
-  public record Element(byte[] value, boolean present, Stamp stamp, boolean naming) {
+  /** A value's last word. One that is {@link #naming} is present only under its rename's name. */
+  public record Element(byte[] value, boolean present, Stamp stamp, Kind kind) {
+    /** The order is part of the format. */
+    enum Kind {
+      PLAIN,
+      /** A rename's word from before format 6, which takes the place of the value's earlier one. */
+      NAMING,
+      /** A rename's word that only covers the earlier one, and is dropped when it ends. */
+      COVER
+    }
+
     Element(byte[] value, boolean present, Stamp stamp) {
-      this(value, present, stamp, false);
+      this(value, present, stamp, Kind.PLAIN);
+    }
+
+    public boolean naming() {
+      return kind != Kind.PLAIN;
     }
 
     Element under(Stamp nameStamp) {
-      return naming && nameStamp.beats(stamp) ? new Element(value, false, stamp, true) : this;
+      return naming() && nameStamp.beats(stamp) ? new Element(value, false, stamp, kind) : this;
     }
   }
 
   private String name;
+
+  /** All words but the covers. */
   private List<Element> elements = new ArrayList<>();
+
+  /** At most the values of one RDN, once it has settled. */
+  private List<Element> covers = List.of();
+
   private @Nullable Stamp replaced;
   private Removals condensed = Removals.NONE;
   private boolean settled = true;
@@ -46,10 +66,31 @@ public final class StampedValues implements AttributeState {
     return name;
   }
 
-  /** In stamp order, so that every server shows them alike. */
+  /** Each value's last word. In stamp order, so that every server shows them alike. */
   public List<Element> elements() {
+    List<Element> words = words();
+    return covers.isEmpty() ? words : words.stream().filter(word -> !isCovered(word)).toList();
+  }
+
+  /** The same, with the words that lie beneath a rename's. */
+  List<Element> words() {
     settle();
-    return elements;
+    return covers.isEmpty()
+        ? elements
+        : Stream.concat(elements.stream(), covers.stream()).sorted(StampedValues::order).toList();
+  }
+
+  boolean isCovered(Element word) {
+    return word.kind != Element.Kind.COVER && hasValueOf(word, covers);
+  }
+
+  private static boolean hasValueOf(Element word, List<Element> among) {
+    for (int i = 0; i < among.size(); i++) {
+      if (Arrays.equals(among.get(i).value, word.value)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The stamp of the highest replace. */
@@ -77,7 +118,7 @@ public final class StampedValues implements AttributeState {
   public long version() {
     long version =
         Math.max(condensed().highestVersion(), replaced == null ? 0 : replaced.version());
-    for (Element element : elements) {
+    for (Element element : words()) {
       version = Math.max(version, element.stamp.version());
     }
     return version;
@@ -86,7 +127,7 @@ public final class StampedValues implements AttributeState {
   @Override
   public boolean writtenAfter(Stamp stamp) {
     return (replaced != null && replaced.beats(stamp))
-        || (!elements().isEmpty() && elements.getLast().stamp.beats(stamp))
+        || hasWordAfter(stamp)
         || (condensed.size() > 0 && condensed.highestVersion() >= stamp.placeVersion());
   }
 
@@ -100,7 +141,12 @@ public final class StampedValues implements AttributeState {
     if (replaced == null || Edit.perValue(name) || condensed().size() > 0) {
       return false;
     }
-    return elements.isEmpty() || !elements.getLast().stamp.beats(replaced);
+    return !hasWordAfter(replaced);
+  }
+
+  private boolean hasWordAfter(Stamp stamp) {
+    List<Element> words = words();
+    return !words.isEmpty() && words.getLast().stamp.beats(stamp);
   }
 
   /** Schemas may spell one name in two cases. The replace's spelling is kept, or else the least. */
@@ -111,8 +157,17 @@ public final class StampedValues implements AttributeState {
   }
 
   void merge(Element element) {
-    elements.add(element);
+    if (element.kind != Element.Kind.COVER) {
+      elements.add(element);
+    } else if (element.present && !isKnown(element)) {
+      covers = Stream.concat(covers.stream(), Stream.of(element)).toList();
+    }
     settled = false;
+  }
+
+  private boolean isKnown(Element cover) {
+    return covers.stream()
+        .anyMatch(held -> held.stamp.equals(cover.stamp) && Arrays.equals(held.value, cover.value));
   }
 
   void merge(Whole replace) {
@@ -131,6 +186,9 @@ public final class StampedValues implements AttributeState {
 
   void renamed(Stamp nameStamp) {
     elements.replaceAll(element -> element.under(nameStamp));
+    if (!covers.isEmpty()) {
+      covers = covers.stream().filter(cover -> cover.under(nameStamp).present).toList();
+    }
   }
 
   private void settle() {
@@ -140,22 +198,31 @@ public final class StampedValues implements AttributeState {
     settled = true;
     if (replaced instanceof Stamp floor) {
       condensed = condensed.since(floor.placeVersion());
-      elements.removeIf(element -> floor.beats(element.stamp));
     }
-    if (condensed.size() > 0) {
-      elements.removeIf(
-          element -> condensed.covers(hash(element.value), element.stamp.placeVersion()));
-    }
+    elements.removeIf(this::isRemoved);
     elements.sort(StampedValues::order);
     if (elements.size() > FEW || anyTwice()) {
       keepLastWords();
     }
+    if (!covers.isEmpty()) {
+      covers = covers.stream().filter(cover -> !isRemoved(cover) && !isBeaten(cover)).toList();
+    }
+  }
+
+  private boolean isRemoved(Element word) {
+    return (replaced != null && replaced.beats(word.stamp))
+        || (condensed.size() > 0 && condensed.covers(hash(word.value), word.stamp.placeVersion()));
+  }
+
+  private boolean isBeaten(Element cover) {
+    return Stream.concat(elements.stream(), covers.stream())
+        .anyMatch(word -> word.stamp.beats(cover.stamp) && Arrays.equals(word.value, cover.value));
   }
 
   /** Those of one change stay in the order in which it gave them. */
   private static int order(Element a, Element b) {
     int byStamp = a.stamp.compareTo(b.stamp);
-    return byStamp != 0 ? byStamp : Boolean.compare(a.naming, b.naming);
+    return byStamp != 0 ? byStamp : a.kind.compareTo(b.kind);
   }
 
   private boolean anyTwice() {

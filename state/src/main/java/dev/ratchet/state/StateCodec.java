@@ -8,6 +8,7 @@ import dev.ratchet.state.StampedValues.Element;
 import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Removals;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -48,6 +49,9 @@ public final class StateCodec {
 
   /** A live link once more, with the time of the add that it repeats. From format 5 on. */
   static final int REPEATED_LINK = 8;
+
+  /** The same, and then the word beneath it with its time. From format 6 on. */
+  static final int KEEPING_LINK = 9;
 
   private StateCodec() {}
 
@@ -216,10 +220,17 @@ public final class StateCodec {
             .unsignedByte(link.kind().code());
         stamps.write(link.stamp());
       } else if (link.isRepeat()) {
-        stamps.out.unsignedByte(REPEATED_LINK).varLong(link.group());
+        stamps
+            .out
+            .unsignedByte(link.beneath() == null ? REPEATED_LINK : KEEPING_LINK)
+            .varLong(link.group());
         stamps.out.unsignedByte(link.kind().code());
         stamps.write(link.stamp());
         stamps.out.varLong(link.began());
+        if (link.beneath() instanceof MemberLink.Beneath beneath) {
+          stamps.write(beneath.stamp());
+          stamps.out.varLong(beneath.began());
+        }
       }
     }
     for (Deletion deletion : state.deletions) {
@@ -238,14 +249,16 @@ public final class StateCodec {
       stamps.out.unsignedByte(REMOVED_ATTRIBUTE).text(set.name());
       stamps.write(replaced);
     }
-    for (Element element : set.elements()) {
+    List<Element> words = set.words();
+    for (Element element : words) {
       if (!element.present()) {
         stamps.out.unsignedByte(element.naming() ? FORMER_NAMING_VALUE : REMOVED_VALUE);
         stamps.out.text(set.name()).bytes(element.value());
         stamps.write(element.stamp());
       }
     }
-    if (set.condensed().size() > 0) {
+    // A set whose only word was a rename's that lost still has a say in how its name is spelled.
+    if (set.condensed().size() > 0 || (words.isEmpty() && set.replaced() == null)) {
       set.condensed().write(stamps.out.unsignedByte(CONDENSED).text(set.name()));
     }
   }
@@ -289,18 +302,22 @@ public final class StateCodec {
             new AttributeState.Whole(name, stamps.read(), record, at, Ber.end(record, at) - at));
       }
     }
+    // These are merged last, since what follows may say that one is only a repeat.
+    List<MemberLink> live = new ArrayList<>();
     for (int i = links.count(); i > 0; i--) {
-      state.put(
+      live.add(
           new MemberLink(
               links.varLong(), MemberKind.ofCode(links.unsignedByte()), true, stamps.read()));
     }
     while (in.hasMore()) {
-      switch (in.unsignedByte()) {
+      int part = in.unsignedByte();
+      switch (part) {
         case REMOVED_ATTRIBUTE ->
             state.put(AttributeState.Whole.of(in.text(), List.of(), stamps.read()));
         case REMOVED_VALUE -> state.put(in.text(), new Element(in.bytes(), false, stamps.read()));
         case FORMER_NAMING_VALUE ->
-            state.put(in.text(), new Element(in.bytes(), false, stamps.read(), true));
+            state.put(
+                in.text(), new Element(in.bytes(), false, stamps.read(), Element.Kind.NAMING));
         case CONDENSED -> state.set(in.text()).merge(Removals.read(in, record));
         case DELETION -> state.put(new Deletion(stamps.read(), in.varLong(), in.flag()));
         case NAME_GIVEN -> given = stamps.read();
@@ -308,17 +325,23 @@ public final class StateCodec {
             state.put(
                 new MemberLink(
                     in.varLong(), MemberKind.ofCode(in.unsignedByte()), false, stamps.read()));
-        case REPEATED_LINK ->
-            state.put(
-                new MemberLink(
-                    in.varLong(),
-                    MemberKind.ofCode(in.unsignedByte()),
-                    true,
-                    stamps.read(),
-                    in.varLong()));
+        case REPEATED_LINK, KEEPING_LINK -> {
+          MemberLink repeat =
+              new MemberLink(
+                  in.varLong(),
+                  MemberKind.ofCode(in.unsignedByte()),
+                  true,
+                  stamps.read(),
+                  in.varLong(),
+                  part == KEEPING_LINK
+                      ? new MemberLink.Beneath(stamps.read(), in.varLong())
+                      : null);
+          live.set(Collections.binarySearch(live, repeat, MemberLink::order), repeat);
+        }
         default -> throw new MalformedException("unknown part of a stored entry");
       }
     }
+    live.forEach(state::put);
     if (row.has(NAMED)) {
       state.rename(row.name(), given);
     }

@@ -158,7 +158,9 @@ public final class StateFields {
         in.skip(1);
         while (values > 0) {
           values -= in.varInt();
-          in.skip(1);
+          if (in.unsignedByte() >= StampWriter.COVERED) {
+            counted(Kind.BYTES);
+          }
           stamps(1);
         }
       } else {
@@ -191,6 +193,13 @@ public final class StateFields {
           link();
           stamps(1);
           number(Kind.NUMBER);
+        }
+        case StateCodec.KEEPING_LINK -> {
+          link();
+          for (int word = 0; word < 2; word++) {
+            stamps(1);
+            number(Kind.NUMBER);
+          }
         }
         case StateCodec.NAME_GIVEN -> stamps(1);
         case StateCodec.DELETION -> {

@@ -113,7 +113,7 @@ public record StoredEnd(byte[] value, MemberEnd end, long memberId, long basis, 
     for (MemberKind kind : MemberKind.OF_ENTRIES) {
       if (member.link(group, kind) instanceof MemberLink add
           && add.present()
-          && add.began() > moment()) {
+          && add.lastBegan() > moment()) {
         return false;
       }
     }

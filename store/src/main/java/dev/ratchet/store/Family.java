@@ -38,7 +38,7 @@ public enum Family {
     if (a.length == 0 || b.length == 0) {
       return a.length == 0 ? b : a;
     } else if (this == NAMES && Keys.isNamedMember(key)) {
-      return NamedMember.decode(a).stamp().beats(NamedMember.decode(b).stamp()) ? a : b;
+      return NamedMember.merge(a, b);
     }
     return this == ENTRIES && a.length + b.length > LARGE_RECORD_BYTES
         ? StateCodec.fold(a, b)

@@ -8,6 +8,7 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Name;
 import dev.ratchet.state.change.Op;
 import dev.ratchet.state.change.Payload;
@@ -51,6 +52,22 @@ class MergeTest {
       for (int attempt = 0; attempt < 4; attempt++) {
         assertThat(scrambled(history)).as("round %d", round).isEqualTo(record);
       }
+    }
+  }
+
+  @Test
+  void aTextKeepsItsLatestBeginningInAnyOrder() {
+    List<byte[]> edits =
+        new ArrayList<>(
+            List.of(
+                new NamedMember(bytes("cn=a"), true, at(2), 2).encode(),
+                new NamedMember(bytes("cn=A"), true, at(3), 3).encode(),
+                new NamedMember(bytes("cn=a"), false, at(4), 0).encode(),
+                new NamedMember(bytes("CN=a"), true, at(5), 2).encode()));
+    for (int attempt = 0; attempt < 50; attempt++) {
+      Collections.shuffle(edits, random);
+      assertThat(edits.stream().reduce(NamedMember::merge).orElseThrow())
+          .isEqualTo(new NamedMember(bytes("CN=a"), true, at(5), 3).encode());
     }
   }
 
@@ -170,7 +187,7 @@ class MergeTest {
   private Op op(EntryState seen) {
     String attribute = ATTRIBUTES.get(random.nextInt(ATTRIBUTES.size()));
     int n = random.nextInt(5);
-    return switch (random.nextInt(16)) {
+    return switch (random.nextInt(20)) {
       case 0 -> random.nextInt(10) == 0 ? new Op.Delete(ID) : new Op.Delete(ID, (long) n);
       case 1 -> new Op.Undelete(ID, seen.deletions().stream().map(Deletion::stamp).toList());
       case 2, 3 ->
@@ -179,7 +196,9 @@ class MergeTest {
               name("v" + n),
               List.of(
                   new Edit.Value("uid", bytes("v" + (n + 1)), random.nextBoolean()),
-                  new Edit.NamingValue("uid", bytes("v" + n)),
+                  new Edit.NamingValue("uid", bytes("v" + n), random.nextInt(3) > 0),
+                  new Edit.NamingValue(
+                      random.nextBoolean() ? "desk" : "DESK", bytes("v" + n), true),
                   new Edit.Value("uid", bytes("v" + (n + 2)), false)));
       case 4 ->
           new Op.Rename(
@@ -190,6 +209,9 @@ class MergeTest {
         values().forEach(value -> removed.put(Removals.hash(value), 2L + random.nextInt(10)));
         yield modify(new Edit.Condense(attribute, Removals.of(removed)));
       }
+      case 16, 17 -> modify(new Edit.Member(MemberKind.MEMBER, ID, random.nextBoolean()));
+      case 18, 19 ->
+          modify(new Edit.Member(MemberKind.MEMBER, ID, true, null, (long) n, n > 0, null));
       default -> modify(plainEdit(attribute.equals("mail") && n == 0 ? "MAIL" : attribute));
     };
   }
@@ -205,7 +227,8 @@ class MergeTest {
   }
 
   private Stamp stamp(int usn) {
-    return new Stamp(6 + random.nextInt(8), 0, new RunId(1, random.nextInt(3)), usn);
+    return new Stamp(
+        6 + random.nextInt(8), random.nextInt(9), new RunId(1, random.nextInt(3)), usn);
   }
 
   /** Through the payload's bytes, in random fragments that are folded at random times. */
@@ -227,6 +250,10 @@ class MergeTest {
     EntryState state = new EntryState();
     for (Stamped change : changes) {
       state.apply(Payload.decode(Payload.encode(List.of(change.op))).getFirst(), change.stamp);
+      if (change.op instanceof Op.Modify modify
+          && modify.edits().getFirst() instanceof Edit.Member member) {
+        state.put(MemberLink.of(7, member, change.stamp));
+      }
     }
     return state;
   }

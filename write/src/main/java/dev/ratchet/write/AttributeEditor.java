@@ -1,6 +1,7 @@
 package dev.ratchet.write;
 
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
@@ -69,7 +70,7 @@ final class AttributeEditor {
     } else if (entry == null || replaced || !stamping.byValue(attr.type())) {
       edits.add(new Edit.Replace(attr.name(), after));
     } else {
-      additions(renamedTo == null ? Set.of() : onlyForName(entry, renamedTo), edits);
+      additions(renamedTo == null ? Set.of() : onlyForName(entry, renamedTo), stamping, edits);
       removals(entry, elsewhere, edits);
     }
     return edits;
@@ -103,14 +104,14 @@ final class AttributeEditor {
   }
 
   /** A value that was there already is stamped again, so that it beats an earlier delete. */
-  private void additions(Set<ByteBuffer> onlyForName, List<Edit> edits) {
+  private void additions(Set<ByteBuffer> onlyForName, Stamping stamping, List<Edit> edits) {
     Set<ByteBuffer> wanted = normal(added);
     for (byte[] value : wanted.isEmpty() ? List.<byte[]>of() : after) {
       ByteBuffer normal = normal(value);
       if (wanted.remove(normal)) {
         edits.add(
             onlyForName.contains(normal)
-                ? new Edit.NamingValue(attr.name(), value)
+                ? new Edit.NamingValue(attr.name(), value, stamping.format() >= Format.SIXTH)
                 : new Edit.Value(attr.name(), value, true));
       }
     }

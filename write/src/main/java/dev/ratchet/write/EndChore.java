@@ -61,7 +61,8 @@ record EndChore(Step step, List<StoredEnd> ends) implements WriteGuard {
   }
 
   void edit(EndEditor editor) throws Refusal {
-    if (!ends.stream().allMatch(editor::holds)) {
+    if (!ends.stream()
+        .allMatch(end -> editor.holds(end) && (step == Step.DISCARD_ENDS || editor.counts(end)))) {
       throw Refusal.of(ResultCode.ASSERTION_FAILED, "an end has changed meanwhile");
     } else if (isNews() && !ends.stream().allMatch(editor::hasCome)) {
       throw Refusal.of(ResultCode.ASSERTION_FAILED, "the time has been corrected meanwhile");

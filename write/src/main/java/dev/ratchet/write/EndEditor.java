@@ -42,6 +42,7 @@ final class EndEditor {
 
   private final Reads reads;
   private final @Nullable Entry group;
+  private final ShownEnds reader;
   private final GroupEnds held;
   private final RequestedEnds requested;
   private final long now;
@@ -61,7 +62,7 @@ final class EndEditor {
     this.reads = reads;
     this.group = group;
     PublishedState published = reads.directory().published();
-    ShownEnds reader = new ShownEnds(new EntryFinder(published));
+    reader = new ShownEnds(new EntryFinder(published));
     GroupEnds ends = group == null ? GroupEnds.NONE : reader.stored(group);
     held = ends;
     requested =
@@ -70,9 +71,16 @@ final class EndEditor {
   }
 
   boolean hasEnded(long id) {
-    return !held.isEmpty()
-        && reads.directory().get(id) instanceof Entry member
-        && held.hasEnded(member.row(), now);
+    return !held.isEmpty() && reads.directory().get(id) instanceof Entry member && hasEnded(member);
+  }
+
+  private boolean hasEnded(Entry member) {
+    return group != null && reader.hasEnded(group.id(), held, member, now);
+  }
+
+  /** The time by which it judges, and at which the write's memberships begin. */
+  long now() {
+    return now;
   }
 
   void modify(Mod mod, boolean permissive) throws Refusal {
@@ -148,7 +156,7 @@ final class EndEditor {
         held.of(member.uuid()).stream().filter(end -> counts(end, member)).toList();
     if (change.beginsMembership()) {
       begin(member, change, counting);
-    } else if (change.isStored() && !held.hasEnded(member.row(), now)) {
+    } else if (change.isStored() && !hasEnded(member)) {
       goOn(member, change, counting);
     } else {
       stayOut(member, change, counting);
@@ -156,7 +164,12 @@ final class EndEditor {
   }
 
   private boolean counts(StoredEnd end, Entry member) {
-    return group != null && end.countsFor(group.id(), member.state());
+    return group != null && reader.counts(group.id(), end, member);
+  }
+
+  /** False once its member has joined anew. */
+  boolean counts(StoredEnd end) {
+    return !(reader.memberOf(end) instanceof Entry member) || counts(end, member);
   }
 
   private void begin(Entry member, MemberChange change, List<StoredEnd> counting) throws Refusal {

@@ -314,7 +314,8 @@ final class EntryEditor {
   }
 
   private MemberEditor newEditor(MemberKind kind) {
-    return new MemberEditor(reads.members(entry, kind), pendingMembers, ends()::hasEnded);
+    return new MemberEditor(
+        reads.members(entry, kind), pendingMembers, ends()::hasEnded, ends().now());
   }
 
   EndEditor ends() {

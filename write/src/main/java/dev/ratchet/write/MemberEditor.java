@@ -46,6 +46,8 @@ final class MemberEditor {
   /** By ID, whether an entry's time in the group is up. The group may store it all the same. */
   private final LongPredicate ended;
 
+  private final long now;
+
   /** The IDs of such entries that the request adds anew. */
   private final Set<Long> renewed = new HashSet<>(0);
 
@@ -56,7 +58,11 @@ final class MemberEditor {
   private @Nullable List<byte[]> replacement;
 
   MemberEditor(
-      StoredMembers stored, Map<ReadKey, PendingEntry.Member> pending, LongPredicate ended) {
+      StoredMembers stored,
+      Map<ReadKey, PendingEntry.Member> pending,
+      LongPredicate ended,
+      long now) {
+    this.now = now;
     this.ended = ended;
     this.stored = stored;
     this.pending = pending;
@@ -82,7 +88,7 @@ final class MemberEditor {
         EntrySize.checkMemberText(attr(), text.value());
       }
       if (showsChange(value)) {
-        edits.add(value.edit());
+        edits.add(begun(value.edit()));
       } else {
         edits.add(repeated(value));
         idle.add(edits.getLast());
@@ -93,6 +99,14 @@ final class MemberEditor {
       stored.noteKept(
           replacement.isEmpty() ? List.of() : replacement.size() > MOST_KEPT ? null : kept());
     }
+  }
+
+  /** A text may later name an entry whose end has come, and must then outlast that end. */
+  private Edit begun(Edit edit) {
+    return edit instanceof Edit.MemberName text
+        ? text.since(
+            text.present() && text.kind().namesEntries() && stored.mergesBeginnings() ? now : 0)
+        : edit;
   }
 
   /**
@@ -113,7 +127,8 @@ final class MemberEditor {
                 && recent.value().edit() instanceof Edit.Member add
             ? MemberLink.of(EntryId.NONE, add, recent.stamp()).began()
             : stored.began(value);
-    return new Edit.Member(link.kind(), link.target(), true, null, began);
+    return new Edit.Member(
+        link.kind(), link.target(), true, null, began, stored.mergesBeginnings(), null);
   }
 
   /** A replace edits only the members that differ, but has had its say on these too. */

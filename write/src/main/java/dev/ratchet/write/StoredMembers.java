@@ -14,6 +14,7 @@ import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.published.MemberList;
+import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.state.EntryState;
@@ -261,7 +262,11 @@ final class StoredMembers {
         : own;
   }
 
-  /** {@link MemberLink#began} of a present reference, whose {@link #version} has been read. */
+  boolean mergesBeginnings() {
+    return reads.stamping().format() >= Format.SIXTH;
+  }
+
+  /** {@link MemberLink#lastBegan} of a present reference, whose {@link #version} has been read. */
   long began(MemberValue reference) {
     return beginnings.getOrDefault(reference.key(), 0L);
   }
@@ -279,7 +284,7 @@ final class StoredMembers {
       if (target != null
           && target.state().link(group.id(), kind) instanceof MemberLink link
           && link.present()) {
-        beginnings.putIfAbsent(reference.key(), link.began());
+        beginnings.putIfAbsent(reference.key(), link.lastBegan());
       }
     }
   }

@@ -31,6 +31,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What two servers show once each has taken writes that the other had not seen. */
 class MergingTest extends TwoStores {
@@ -230,6 +232,19 @@ class MergingTest extends TwoStores {
     east.directory.tidy();
     assertThat(east.directory.holding(Types.UID, "robert".getBytes(StandardCharsets.UTF_8), 9))
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRenameThatLosesLeavesAValueAsItsOwnEditsDid(boolean deleted) {
+    save(east, modify(BOB, "add: uid|uid: robert"));
+    if (deleted) {
+      save(east, modify(BOB, "delete: uid|uid: robert"));
+    }
+    save(west, rename(BOB, "uid=robert", null));
+    save(east, rename(BOB, "uid=bob", "ou=lab,o=h"));
+    assertThat(healed("uid=bob,ou=lab,o=h", "uid"))
+        .containsExactlyInAnyOrderElementsOf(deleted ? List.of("bob") : List.of("bob", "robert"));
   }
 
   @Test

@@ -42,7 +42,7 @@ final class EncodedChanges {
   /** An edit of a member value that is kept as a name. */
   record NamedEdit(long group, Edit.MemberName edit, Stamp stamp) {
     NamedMember state() {
-      return new NamedMember(edit.value(), edit.present(), stamp);
+      return new NamedMember(edit.value(), edit.present(), stamp, edit.began());
     }
   }
 

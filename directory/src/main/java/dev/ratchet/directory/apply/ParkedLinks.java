@@ -28,6 +28,10 @@ public final class ParkedLinks {
     if (link.isRepeat()) {
       key.varLong(link.began());
     }
+    if (link.beneath() instanceof MemberLink.Beneath beneath) {
+      beneath.stamp().write(key);
+      key.varLong(beneath.began());
+    }
     batch.put(Family.INDEX, key.fixed64(member).toArray(), Database.NONE);
   }
 
@@ -47,7 +51,12 @@ public final class ParkedLinks {
               new MemberLink(
                   group, MemberKind.ofCode(in.unsignedByte()), in.flag(), Stamp.read(in));
           if (key.length - in.position() > Long.BYTES) {
-            link = new MemberLink(group, link.kind(), true, link.stamp(), in.varLong());
+            long began = in.varLong();
+            MemberLink.Beneath beneath =
+                key.length - in.position() > Long.BYTES
+                    ? new MemberLink.Beneath(Stamp.read(in), in.varLong())
+                    : null;
+            link = new MemberLink(group, link.kind(), true, link.stamp(), began, beneath);
           }
           visitor.accept(in.fixed64(), link);
           return true;

@@ -59,7 +59,29 @@ public record ShownEnds(EntryFinder lookup) {
   /** Whether the entry's time in the group is up. */
   boolean hasEnded(long group, Entry member) {
     GroupEnds ends = groups().endsOf(group);
-    return !ends.isEmpty() && ends.hasEnded(member.row(), groups().nowMillis());
+    return !ends.isEmpty() && hasEnded(group, ends, member, groups().nowMillis());
+  }
+
+  public boolean hasEnded(long group, GroupEnds ends, Entry member, long now) {
+    return ends.hasEnded(member.row(), now, end -> counts(group, end, member));
+  }
+
+  /**
+   * {@link StoredEnd#countsFor}, for a member that the group may also hold as text. A text can come
+   * to name her long after it was added.
+   */
+  public boolean counts(long group, StoredEnd end, Entry member) {
+    if (!end.countsFor(group, member.state())) {
+      return false;
+    } else if (!lookup.published().anyDanglingName()
+        || !groups().endsOf(group).hasCome(end, groups().nowMillis())) {
+      return true;
+    }
+    Members members = new Members(lookup);
+    return MemberKind.OF_ENTRIES.stream()
+        .flatMap(
+            kind -> members.shownAs(group, kind, MemberTexts.key(member.dn()), member).stream())
+        .noneMatch(text -> text.began() > end.moment());
   }
 
   /** Those of the groups that store an entry in which its time is not up. */
@@ -81,7 +103,7 @@ public record ShownEnds(EntryFinder lookup) {
         () ->
             ends.come(now)
                 .flatMap(end -> Stream.ofNullable(memberOf(end)))
-                .filter(member -> ends.hasEnded(member.row(), now))
+                .filter(member -> hasEnded(group, ends, member, now))
                 .mapToLong(Entry::id)
                 .sorted()
                 .distinct()
@@ -104,7 +126,7 @@ public record ShownEnds(EntryFinder lookup) {
    */
   public boolean hasMembership(Entry group, StoredEnd end) {
     if (memberOf(end) instanceof Entry member) {
-      return end.countsFor(group.id(), member.state()) && storedAs(group, member) != null;
+      return counts(group.id(), end, member) && storedAs(group, member) != null;
     }
     return recordsOf(end)
         .allMatch(deleted -> end.countsFor(group.id(), deleted) && !hadLeft(deleted, group));

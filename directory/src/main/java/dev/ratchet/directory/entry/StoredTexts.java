@@ -117,7 +117,8 @@ final class StoredTexts {
   }
 
   private MemberText current(long group, MemberKind kind, byte[] key, NamedMember member) {
-    Edit.MemberName value = new Edit.MemberName(kind, key, member.value(), true);
+    Edit.MemberName value =
+        new Edit.MemberName(kind, key, member.value(), true).since(member.began());
     if (!member.present() || (kind.namesEntries() && isVacated(key, member))) {
       return MemberText.ended(value, member.stamp());
     }

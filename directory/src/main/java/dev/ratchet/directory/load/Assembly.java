@@ -110,7 +110,7 @@ final class Assembly {
         byte[] key = catalog.schema().type(kind.attribute()).normalize(value);
         keys.name(
             Keys.namedMember(group, kind, key),
-            new NamedMember(value, true, EntryState.IMPORTED).encode());
+            new NamedMember(value, true, EntryState.IMPORTED, 0).encode());
         keys.index(Keys.posting(Keys.memberNameTerm(kind, key), group), Database.NONE);
         UpperRdns.keys(kind, key, group, above -> keys.index(above, Database.NONE));
         danglingMembers.add(kind.namesEntries() ? 1 : 0);

@@ -124,12 +124,10 @@ final class Fold {
 
   private void foldNamedMember(KeyValue at, KeyValueBatch batch) {
     byte[] key = at.key();
-    NamedMember member = NamedMember.decode(at.value());
     byte[] stored = database.base().get(Family.NAMES, key);
-    if (stored.length > 0 && NamedMember.decode(stored).stamp().beats(member.stamp())) {
-      return;
-    }
-    batch.put(Family.NAMES, key, member.encode());
+    byte[] merged = stored.length == 0 ? at.value() : NamedMember.merge(stored, at.value());
+    NamedMember member = NamedMember.decode(merged);
+    batch.put(Family.NAMES, key, merged);
     NameKeys.ofMember(key, member, posting -> batch.put(Family.INDEX, posting, Database.NONE));
     // A key that was cut short may stand for another of the group's values too.
     if (!member.present() && Keys.memberKeyOf(key).length < Keys.MAX_TERM_VALUE_BYTES - 1) {

@@ -38,8 +38,16 @@ public sealed interface Edit {
     }
   }
 
-  /** A value that a rename adds for the sake of its name. It goes when another name wins. */
-  record NamingValue(String attribute, byte[] value) implements Edit {
+  /**
+   * A value that a rename adds for the sake of its name. It goes when another name wins.
+   *
+   * @param keepsLast whether the value's last other edit then counts again, which needs format 6
+   */
+  record NamingValue(String attribute, byte[] value, boolean keepsLast) implements Edit {
+    public NamingValue(String attribute, byte[] value) {
+      this(attribute, value, false);
+    }
+
     public NamingValue {
       if (perValue(attribute)) {
         throw new MalformedException(attribute + " is a set, and has only plain values");
@@ -66,6 +74,8 @@ public sealed interface Edit {
    *
    * @param version set where it takes over from a {@link MemberName}, whose version it keeps
    * @param began set if it only repeats an add, which needs format 5: when that one was made
+   * @param keepsLast whether such a repeat keeps the beginning of an add that it has not seen,
+   *     which needs format 6
    */
   record Member(
       MemberKind kind,
@@ -73,6 +83,7 @@ public sealed interface Edit {
       boolean present,
       @Nullable Long version,
       @Nullable Long began,
+      boolean keepsLast,
       @Nullable Step step)
       implements Edit {
     public Member(
@@ -81,7 +92,7 @@ public sealed interface Edit {
         boolean present,
         @Nullable Long version,
         @Nullable Long began) {
-      this(kind, target, present, version, began, null);
+      this(kind, target, present, version, began, false, null);
     }
 
     public Member(MemberKind kind, long target, boolean present, @Nullable Long version) {
@@ -98,6 +109,7 @@ public sealed interface Edit {
    *
    * @param key the normalized value
    * @param version set if it is not the change's, which needs format 5
+   * @param began when the membership began, or 0. Only a DN says so, and only from format 6 on.
    */
   record MemberName(
       MemberKind kind,
@@ -105,15 +117,20 @@ public sealed interface Edit {
       byte[] value,
       boolean present,
       @Nullable Long version,
+      long began,
       @Nullable Step step)
       implements Edit {
     public MemberName(
         MemberKind kind, byte[] key, byte[] value, boolean present, @Nullable Long version) {
-      this(kind, key, value, present, version, null);
+      this(kind, key, value, present, version, 0, null);
     }
 
     public MemberName(MemberKind kind, byte[] key, byte[] value, boolean present) {
       this(kind, key, value, present, null);
+    }
+
+    public MemberName since(long millis) {
+      return new MemberName(kind, key, value, present, version, millis, step);
     }
   }
 
@@ -141,8 +158,10 @@ public sealed interface Edit {
       case Replace it -> new Restate(it.attribute, version, it.values, place);
       case Restate it -> new Restate(it.attribute, version, it.values, place);
       case Value it -> new Value(it.attribute, it.value, it.present, null, place);
-      case Member it -> new Member(it.kind, it.target, it.present, null, it.began, place);
-      case MemberName it -> new MemberName(it.kind, it.key, it.value, it.present, null, place);
+      case Member it ->
+          new Member(it.kind, it.target, it.present, null, it.began, it.keepsLast, place);
+      case MemberName it ->
+          new MemberName(it.kind, it.key, it.value, it.present, null, it.began, place);
       default -> throw new MalformedException("such an edit has no place of its own");
     };
   }

@@ -46,6 +46,9 @@ public final class Payload {
   private static final int EARLIER_VALUE = 222;
   private static final int EARLIER_MEMBER_NAME = 223;
   private static final int REPEATED_MEMBER = 224;
+  private static final int KEEPING_NAMING_VALUE = 225;
+  private static final int KEEPING_REPEATED_MEMBER = 226;
+  private static final int BEGUN_MEMBER_NAME = 227;
   private static final int STEPPED = 240;
 
   private static final List<Op.HeldName.Event> EVENTS = List.of(Op.HeldName.Event.values());
@@ -100,8 +103,16 @@ public final class Payload {
   }
 
   private static boolean needsSixthFormat(Op op) {
-    return op instanceof Op.Modify modify
-        && modify.edits().stream().anyMatch(edit -> edit.step() != null);
+    return op instanceof Op.Merge merge
+        ? merge.names().stream().anyMatch(name -> needsSixthFormat(name.edit()))
+        : ChangeSize.editsOf(op).stream().anyMatch(Payload::needsSixthFormat);
+  }
+
+  private static boolean needsSixthFormat(Edit edit) {
+    return edit.step() != null
+        || (edit instanceof Edit.NamingValue value && value.keepsLast())
+        || (edit instanceof Edit.Member link && link.keepsLast())
+        || (edit instanceof Edit.MemberName name && name.began() != 0);
   }
 
   private static boolean needsFifthFormat(Op op) {
@@ -294,7 +305,9 @@ public final class Payload {
         writeVersion(e.version(), out.text(e.attribute()).bytes(e.value()).flag(e.present()));
       }
       case Edit.NamingValue e ->
-          out.unsignedByte(NAMING_VALUE).text(e.attribute()).bytes(e.value());
+          out.unsignedByte(e.keepsLast() ? KEEPING_NAMING_VALUE : NAMING_VALUE)
+              .text(e.attribute())
+              .bytes(e.value());
       case Edit.Condense e -> e.removals().write(out.unsignedByte(CONDENSE).text(e.attribute()));
       case Edit.RemovedSpellings e ->
           out.unsignedByte(REMOVED_SPELLINGS)
@@ -308,7 +321,8 @@ public final class Payload {
               .varLong(e.version())
               .list(e.values(), (v, to) -> to.bytes(v));
       case Edit.Member e when e.began() != null -> {
-        out.unsignedByte(REPEATED_MEMBER).unsignedByte(e.kind().code()).varLong(e.target());
+        out.unsignedByte(e.keepsLast() ? KEEPING_REPEATED_MEMBER : REPEATED_MEMBER);
+        out.unsignedByte(e.kind().code()).varLong(e.target());
         writeVersion(e.version(), out.flag(e.version() != null));
         writeVersion(e.began(), out);
       }
@@ -316,6 +330,13 @@ public final class Payload {
         out.unsignedByte(e.version() == null ? MEMBER : EARLIER_MEMBER);
         out.unsignedByte(e.kind().code()).varLong(e.target()).flag(e.present());
         writeVersion(e.version(), out);
+      }
+      case Edit.MemberName e when e.began() != 0 -> {
+        out.unsignedByte(BEGUN_MEMBER_NAME).unsignedByte(e.kind().code());
+        writeVersion(
+            e.version(),
+            out.bytes(e.key()).bytes(e.value()).flag(e.present()).flag(e.version() != null));
+        out.varLong(e.began());
       }
       case Edit.MemberName e -> {
         out.unsignedByte(e.version() == null ? MEMBER_NAME : EARLIER_MEMBER_NAME);
@@ -349,7 +370,8 @@ public final class Payload {
       case REPLACE -> new Edit.Replace(in.text(), in.list(ByteReader::bytes));
       case VALUE, EARLIER_VALUE ->
           new Edit.Value(in.text(), in.bytes(), in.flag(), kind == VALUE ? null : in.varLong());
-      case NAMING_VALUE -> new Edit.NamingValue(in.text(), in.bytes());
+      case NAMING_VALUE, KEEPING_NAMING_VALUE ->
+          new Edit.NamingValue(in.text(), in.bytes(), kind != NAMING_VALUE);
       case CONDENSE -> new Edit.Condense(in.text(), Removals.of(in.bytes()));
       case RESTATE -> new Edit.Restate(in.text(), in.varLong(), in.list(ByteReader::bytes));
       case REMOVED_SPELLINGS -> new Edit.RemovedSpellings(in.text(), in.list(ByteReader::fixed64));
@@ -360,13 +382,24 @@ public final class Payload {
               in.varLong(),
               in.flag(),
               kind == MEMBER ? null : in.varLong());
-      case REPEATED_MEMBER ->
+      case REPEATED_MEMBER, KEEPING_REPEATED_MEMBER ->
           new Edit.Member(
               MemberKind.ofCode(in.unsignedByte()),
               in.varLong(),
               true,
               in.flag() ? in.varLong() : null,
-              in.varLong());
+              in.varLong(),
+              kind != REPEATED_MEMBER,
+              null);
+      case BEGUN_MEMBER_NAME ->
+          new Edit.MemberName(
+              MemberKind.ofCode(in.unsignedByte()),
+              in.bytes(),
+              in.bytes(),
+              in.flag(),
+              in.flag() ? in.varLong() : null,
+              in.varLong(),
+              null);
       case MEMBER_NAME, EARLIER_MEMBER_NAME ->
           new Edit.MemberName(
               MemberKind.ofCode(in.unsignedByte()),

@@ -91,7 +91,9 @@ final class Contents {
       Stamp stamp = new Stamp(time + random.nextInt(-1, 2), time, run, random.nextInt(1 << 20));
       String rdn = "cn=n" + random.nextInt(1000);
       Name name = new Name(id(), random.nextBoolean() ? rdn : rdn.toUpperCase(Locale.ROOT), rdn);
-      List<Edit> naming = List.of(new Edit.NamingValue("cn", rdn.substring(3).getBytes(UTF_8)));
+      List<Edit> naming =
+          List.of(
+              new Edit.NamingValue("cn", rdn.substring(3).getBytes(UTF_8), rdn.length() % 2 == 0));
       UUID uuid =
           random.nextBoolean() ? EntryId.uuid(run, stamp.originUsn()) : new UUID(time, id());
       switch (random.nextInt(9)) {
@@ -99,7 +101,15 @@ final class Contents {
         case 2 -> state.apply(new Op.Delete(1, random.nextInt(9) == 0 ? null : id()), stamp);
         case 3 -> state.apply(new Op.Mark(1, stamp), stamp);
         case 4 -> state.put(new MemberLink(id(), MemberKind.MEMBER, random.nextBoolean(), stamp));
-        case 5 -> state.put(new MemberLink(id(), MemberKind.MEMBER, true, stamp, time / 2));
+        case 5 ->
+            state.put(
+                new MemberLink(
+                    id(),
+                    MemberKind.MEMBER,
+                    true,
+                    stamp,
+                    time / 2,
+                    time % 2 == 0 ? null : new MemberLink.Beneath(EntryState.IMPORTED, time / 3)));
         default -> state.apply(new Op.Modify(1, List.of(edit(time), edit(time))), stamp);
       }
     }
