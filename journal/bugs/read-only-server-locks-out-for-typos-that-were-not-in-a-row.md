@@ -8,6 +8,6 @@
 
 **Fix.** A lockout that it makes while it has a source stops only its own checks of passwords, so the source decides each sign-in. Connections, proxies and certificates go by the entry, which shows the source's lockout a moment later.
 
-Dropping the local count was weighed and refused: a guesser who outruns the source, or a copy that lags, would get any number of tries. So if a cut follows, that lockout still refuses her password until it ends. To avoid that, every sign-in would have to be announced to every read-only server. The script `typos-before-a-cut-lock-out-at-a-read-only-server` shows what is left.
+Dropping the local count was weighed and refused: a guesser who outruns the source, or a copy that lags, would get any number of tries. A cut that followed still found that lockout, until [polls brought the sign-ins](../guesses-at-read-only-servers.md).
 
 **Test.** `ClientsTest.wrongPasswordsThatWereNotInARowEndNoConnection`.

@@ -144,9 +144,9 @@ class BarTableTest extends TwoStores {
         "policy pwdMaxAge: 60 | card | expired",
         "policy pwdMaxAge: 60; policy pwdGraceAuthNLimit: 5 | bind card proxy hash feed export clinic | expired",
         "pwdReset: TRUE | bind card proxy hash feed export clinic | must be changed",
-        "userPassword: {CRYPT}!$6$salt$hash | card hash feed export clinic | locked the password",
-        "userPassword: !{SHA}AAAAAAAAAAAAAAAAAAAAAAAAAAA= | card hash feed export clinic | locked the password",
-        "userPassword: {CRYPT}* | card key hash feed export clinic | no password",
+        "userPassword: {CRYPT}!$6$salt$hash | card hash feed export | locked the password",
+        "userPassword: !{SHA}AAAAAAAAAAAAAAAAAAAAAAAAAAA= | card hash feed export | locked the password",
+        "userPassword: {CRYPT}* | card key hash feed export | no password",
       })
   void itClosesEveryWayButThese(String bar, String open, String reason) throws Exception {
     long id = east.entry(EVE).id();

@@ -1,9 +1,5 @@
 package dev.ratchet.platform;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.util.function.LongSupplier;
 
 /**
@@ -11,10 +7,8 @@ import java.util.function.LongSupplier;
  * runs both by up to a tenth fast or slow, and leaves only its raw clock alone. For one thread.
  */
 public final class Slew {
-  private static final NativeFunction CLOCK_GETTIME = NativeFunction.named("clock_gettime");
   private static final long CLOCK_MONOTONIC_RAW = 4;
   private static final long MILLISECOND = 1_000_000;
-  private static final long SECOND = 1000 * MILLISECOND;
 
   private final LongSupplier slewed;
   private final LongSupplier raw;
@@ -24,20 +18,12 @@ public final class Slew {
   private long gained;
 
   public Slew() {
-    this(System::nanoTime, rawClock());
+    this(System::nanoTime, new KernelClock(CLOCK_MONOTONIC_RAW));
   }
 
   Slew(LongSupplier slewed, LongSupplier raw) {
     this.slewed = slewed;
     this.raw = raw;
-  }
-
-  private static LongSupplier rawClock() {
-    MemorySegment time = Arena.ofAuto().allocate(JAVA_LONG, 2);
-    return () ->
-        (int) CLOCK_GETTIME.call(CLOCK_MONOTONIC_RAW, time.address()) == 0
-            ? time.getAtIndex(JAVA_LONG, 0) * SECOND + time.getAtIndex(JAVA_LONG, 1)
-            : System.nanoTime();
   }
 
   /** Since the first call. It is negative on a machine that has been slowed. */

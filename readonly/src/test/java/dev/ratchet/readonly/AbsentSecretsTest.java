@@ -2,6 +2,7 @@ package dev.ratchet.readonly;
 
 import static dev.ratchet.readonly.Hospital.dn;
 import static dev.ratchet.readonly.Hospital.onceTaken;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.LDAPConnection;
@@ -18,6 +19,10 @@ import com.unboundid.ldap.sdk.controls.PreReadRequestControl;
 import com.unboundid.ldap.sdk.controls.PreReadResponseControl;
 import com.unboundid.ldap.sdk.controls.ProxiedAuthorizationV2RequestControl;
 import dev.ratchet.readonly.Hospital.Machine;
+import dev.ratchet.readonly.follower.FollowerState;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.security.policy.Account;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +30,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No answer brings a read-only server a secret, and the lack of one lets nobody in. */
 final class AbsentSecretsTest {
@@ -73,6 +80,41 @@ final class AbsentSecretsTest {
     hospital.modify(dn("bob"), "delete", seed, "JBSWY3DP");
     clinic.catchUp();
     assertThat(searchFor("bob")).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"replace,false", "add,false", "delete,false", "replace,true", "delete,true"})
+  void nobodyActsForAnAccountWhosePasswordIsLockedOrDeleted(String verb, boolean seeded)
+      throws Exception {
+    String name = verb + "-" + seeded;
+    String hash = "{SHA256}" + Hospital.hash(name);
+    hospital.addPeople(name);
+    if (!verb.equals("replace")) {
+      hospital.modify(dn(name), "delete", "userPassword", hash);
+    }
+    if (!verb.equals("delete")) {
+      hospital.modify(dn(name), verb, "userPassword", "!" + hash);
+    }
+    if (seeded) {
+      clinic.stop();
+      clinic.restore(Files.createDirectory(folder.resolve(name)));
+      clinic.start();
+      clinic.awaitState(FollowerState.SERVING);
+    }
+    clinic.catchUp();
+    assertThat(searchFor(name)).isEqualTo(ResultCode.AUTHORIZATION_DENIED);
+    assertThat(clinic.read("admin", name).hasAttribute("userPassword")).isFalse();
+    assertThat(clinic.everything()).doesNotContain(Hospital.hash(name));
+    clinic.cutOff();
+    byte[] mark = Account.passwords(clinic.directory().get(Dn.of(dn(name)))).getFirst();
+    assertThat(clinic.bindOnce(name, new String(mark, UTF_8)))
+        .isEqualTo(ResultCode.INVALID_CREDENTIALS);
+    clinic.block(List.of());
+    clinic.awaitState(FollowerState.SERVING);
+
+    hospital.modify(dn(name), "replace", "userPassword", hash);
+    clinic.catchUp();
+    assertThat(searchFor(name)).isEqualTo(ResultCode.SUCCESS);
   }
 
   private static ResultCode searchFor(String name) throws Exception {

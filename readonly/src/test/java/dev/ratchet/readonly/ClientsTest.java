@@ -274,22 +274,7 @@ final class ClientsTest {
 
       island.block(List.of());
       island.awaitState(FollowerState.SERVING);
-      assertThat(island.read(own, own)).as("no full server knows of that lockout").isNotNull();
-    }
-  }
-
-  @Test
-  void aFullCountEndsConnectionsOnceNoSourceJudgesTheGuesses() throws Exception {
-    String name = person("ferry", true);
-    try (Machine ferry = hospital.addClinic("ferry", List.of("staff"));
-        LDAPConnection client = ferry.connectAs(name)) {
-      for (int i = 0; i < 3; i++) {
-        assertThat(ferry.bind(name, "guess " + i)).isEqualTo(INVALID_CREDENTIALS);
-        assertThat(ferry.source().bind(name, password(name))).isEqualTo(SUCCESS);
-      }
-      ferry.cutOff();
-      assertThat(ferry.bindOnce(name, "one more")).isEqualTo(INVALID_CREDENTIALS);
-      assertThat(search(client)).isEqualTo(ResultCode.INSUFFICIENT_ACCESS_RIGHTS);
+      assertThat(island.bind(own, password(own))).isEqualTo(INVALID_CREDENTIALS);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.signin.Authenticator;
 import dev.ratchet.security.signin.Bar;
+import dev.ratchet.security.signin.GuessExchange;
 import dev.ratchet.security.signin.Lockouts;
 import dev.ratchet.security.signin.Way;
 import java.time.InstantSource;
@@ -52,14 +53,23 @@ public final class ReadOnlyAccounts {
 
   /**
    * A full server has admitted the account. That ends a read-only server's own count of wrong
-   * passwords, and its lockout, which no help desk can see.
+   * passwords, and its lockout, without waiting for the next poll.
    */
   public void noteSignInElsewhere(long account) {
     authenticator.forgetGuesses(account);
   }
 
-  /** See {@link Lockouts#leftUnjudged}. */
+  /** See {@link Lockouts#holdWhole}. */
   public void noteNoVerdict(long account) {
-    lockouts.leftUnjudged(account);
+    lockouts.holdWhole(account);
+  }
+
+  /** A full server has judged the sign-in of grace that this one had just taken. */
+  public void giveBackGrace(long account) {
+    authenticator.giveBackGrace(account);
+  }
+
+  public GuessExchange guesses() {
+    return authenticator.guessExchange();
   }
 }

@@ -90,7 +90,7 @@ public final class Security implements AutoCloseable {
     pool =
         new PasswordPool(
             Math.min(MAX_HASH_THREADS, Runtime.getRuntime().availableProcessors()), timer, site);
-    lockouts = new Lockouts(directory, configuration, writer, clock, replica::knowsTime, timer);
+    lockouts = new Lockouts(directory, configuration, writer, clock, replica, timer);
     upgrades = new HashUpgrades(writer, replica, pool, timer);
     callers = new Callers(directory, configuration, lockouts, clock);
     audit = new Auditor(auditFile, clock);

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.security.signin.BindResult;
+import dev.ratchet.security.signin.GuessExchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +60,51 @@ class SharedGuessesTest extends TwoServers {
     server.core.broadcasts.clear();
     assertThat(server.signsIn(BOB, "pw")).isTrue();
     assertThat(server.core.broadcasts).isEmpty();
+  }
+
+  @Test
+  void aTypoThatOvertakesASignInLocksNothingAndStillCounts() {
+    server.guess(BOB, 0, 19);
+    gossip();
+    server.core.otherSites = other.core;
+    server.core.caughtUp = new CompletableFuture<>();
+    assertThat(other.signsIn(BOB, "pw")).isTrue();
+    pass(10);
+    server.guess(BOB, 19, 1);
+    assertThat(server.values(BOB, "pwdAccountLockedTime")).isEmpty();
+    gossip();
+    server.core.caughtUp.complete(true);
+
+    server.guess(BOB, 20, 18);
+    assertThat(server.security.readOnlyAccounts().isBarred(server.entry(BOB))).isFalse();
+    server.guess(BOB, 38, 1);
+    assertThat(server.signsIn(BOB, "pw")).isFalse();
+  }
+
+  @Test
+  void aSignInEndsTheGuessesThatItsServerHearsOfOnlyLater() {
+    server.guess(BOB, 0, 19);
+    pass(10);
+    assertThat(other.signsIn(BOB, "pw")).isTrue();
+    gossip();
+    server.guess(BOB, 19, 19);
+    assertThat(server.signsIn(BOB, "pw")).isTrue();
+  }
+
+  @Test
+  void aLockoutThatCannotBeSavedIsOnTheSheetsOfThoseAccountsAlone() {
+    server.core.witnessed = false;
+    server.guess(BOB, 20);
+    byte[] page = server.security.readOnlyAccounts().guesses().all().bytes();
+    GuessExchange follower = other.security.readOnlyAccounts().guesses();
+    follower.take(page, account -> account != server.entry(BOB).id());
+    assertThat(follower.lastChange()).isZero();
+    follower.take(page, _ -> true);
+    assertThat(other.signsIn(BOB, "pw")).isFalse();
+
+    long traded = follower.lastChange();
+    follower.take(page, _ -> true);
+    assertThat(follower.lastChange()).as("an echo is no news").isEqualTo(traded);
   }
 
   @Test

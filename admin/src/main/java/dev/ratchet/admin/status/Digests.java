@@ -58,7 +58,7 @@ public final class Digests {
 
   /** For either side of a comparison between a read-only server and its source. */
   public static Digests withoutSecrets() {
-    return new Digests(schema -> record -> new Redaction(schema).ofRecord(record));
+    return new Digests(schema -> record -> Redaction.withoutMarks(schema).ofRecord(record));
   }
 
   /** Empty if the request is no part of a comparison. */

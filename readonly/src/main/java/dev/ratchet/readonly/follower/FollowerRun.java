@@ -12,6 +12,7 @@ import dev.ratchet.platform.StartStep;
 import dev.ratchet.readonly.link.Dialer;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Waits;
+import dev.ratchet.security.ReadOnlyAccounts;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.hashing.Entropy;
@@ -66,7 +67,8 @@ final class FollowerRun implements Following.Host {
   private volatile boolean portsOpen;
 
   /** A copy, and all that the front end needs for it. */
-  record Served(Puller puller, FollowerHandle handle, Security security, Relay relay) {
+  record Served(
+      Puller puller, FollowerHandle handle, Security security, Relay relay, GuessFile guesses) {
     Directory directory() {
       return puller.copy.directory;
     }
@@ -115,20 +117,33 @@ final class FollowerRun implements Following.Host {
             clock,
             () -> server.config().duration(Setting.OFFLINE_LIMIT),
             permit::holds);
-    Puller puller =
-        new Puller(copy, gate, permit, vault, uplink, clock, server.setup().stagingRoom());
-    FollowerHandle handle = new FollowerHandle(puller.points, uplink, clock, this::tokenUnchanged);
+    SessionPoints points = new SessionPoints(uplink, copy.mark);
+    FollowerHandle handle = new FollowerHandle(points, uplink, clock, this::tokenUnchanged);
     try (Writer writer = new Writer(directory, handle, ReadAccess::secret);
         Security security =
             new Security(directory, writer, handle, SiteHelp.NONE, server.setup().auditLog())) {
       writer.refuseWrites();
-      security.readOnlyAccounts().takePasswordsFrom(vault::lendTo);
-      security.readOnlyAccounts().leaveLockoutsToSourceWhile(() -> uplink.address().isPresent());
-      SignIns signIns = new SignIns(directory, security, vault, uplink, puller.points);
-      Relay relay =
-          new ClientRelay(directory, signIns, uplink, puller.points, server::refusesWrites);
-      served = new Served(puller, handle, security, relay);
-      return follow(puller);
+      ReadOnlyAccounts accounts = security.readOnlyAccounts();
+      accounts.takePasswordsFrom(vault::lendTo);
+      accounts.leaveLockoutsToSourceWhile(() -> uplink.address().isPresent());
+      SignIns signIns = new SignIns(directory, security, vault, uplink, points);
+      Relay relay = new ClientRelay(directory, signIns, uplink, points, server::refusesWrites);
+      Puller puller =
+          new Puller(
+              copy,
+              gate,
+              permit,
+              vault,
+              uplink,
+              clock,
+              server.setup().stagingRoom(),
+              accounts.guesses(),
+              points);
+      try (GuessFile guesses =
+          new GuessFile(data.file("guesses"), accounts.guesses(), gate.isSuspect())) {
+        served = new Served(puller, handle, security, relay, guesses);
+        return follow(puller);
+      }
     }
   }
 
@@ -188,6 +203,7 @@ final class FollowerRun implements Following.Host {
         reverted("the data directory was replaced");
       }
 
+      clock.countSuspends();
       boolean atGate = puller != null && !puller.gate.hasPassed();
       if (puller != null && System.nanoTime() - began > SEARCH.toNanos() && !uplink.isPolled()) {
         puller.gate.passUnlessSuspect();
@@ -301,7 +317,8 @@ final class FollowerRun implements Following.Host {
         usn,
         (state == FollowerState.CUT_OFF ? FollowerState.SERVING : state).toString(),
         server.settings(),
-        server.troubles());
+        server.troubles(),
+        new byte[0]);
   }
 
   @Override
@@ -330,6 +347,7 @@ final class FollowerRun implements Following.Host {
       end("it has been removed, and erases its data");
       try {
         vault.erase();
+        served().map(Served::guesses).ifPresent(GuessFile::erase);
       } finally {
         data.discardCopy();
       }

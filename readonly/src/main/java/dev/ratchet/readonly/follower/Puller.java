@@ -3,6 +3,7 @@ package dev.ratchet.readonly.follower;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.readonly.link.Call;
@@ -12,6 +13,7 @@ import dev.ratchet.readonly.source.HeldPasswords;
 import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.security.policy.Configuration;
+import dev.ratchet.security.signin.GuessExchange;
 import dev.ratchet.store.Database;
 import dev.ratchet.transfer.storage.StagingRoom;
 import dev.ratchet.transfer.storage.Storage;
@@ -42,6 +44,7 @@ final class Puller {
   private final Uplink uplink;
   private final SourceClock clock;
   private final StagingRoom room;
+  private final GuessExchange guesses;
   private long reviewedNanos = System.nanoTime() - REVIEW_EVERY.toNanos();
   private long savedNanos = System.nanoTime();
 
@@ -52,7 +55,10 @@ final class Puller {
       Vault vault,
       Uplink uplink,
       SourceClock clock,
-      StagingRoom room) {
+      StagingRoom room,
+      GuessExchange guesses,
+      SessionPoints points) {
+    this.guesses = guesses;
     this.room = room;
     this.copy = copy;
     this.gate = gate;
@@ -60,7 +66,7 @@ final class Puller {
     this.vault = vault;
     this.uplink = uplink;
     this.clock = clock;
-    points = new SessionPoints(uplink, copy.mark);
+    this.points = points;
   }
 
   /** While there is no source. The next one sends all passwords anew. */
@@ -89,6 +95,7 @@ final class Puller {
     private final long gateUsn;
     private long usn;
     private long leadNanos = Long.MIN_VALUE;
+    private long guessesSent;
     private boolean begun;
     private boolean more;
 
@@ -116,7 +123,12 @@ final class Puller {
       }
       room.require(0);
       long askedNanos = System.nanoTime();
-      Messages.News news = poll(pollAfter);
+      GuessExchange.Page own =
+          source.format() < Format.SIXTH
+              ? new GuessExchange.Page(new byte[0], 0)
+              : guesses.after(guessesSent, _ -> true);
+      Messages.News news = poll(after -> pollAfter.apply(after).with(own.bytes()));
+      guessesSent = own.lastChange();
       // One slow answer must not make the next writes seem old.
       leadNanos =
           Math.clamp(leadNanos, news.nanos() - System.nanoTime(), news.nanos() - askedNanos);
@@ -130,6 +142,7 @@ final class Puller {
       // First, so that a crash leaves no password that the copy shows to be withdrawn.
       vault.take(news.passwords(), !begun);
       show(news);
+      guesses.take(news.guesses(), _ -> true);
       copy.allowPurgesBefore(news.purgeHorizon());
       if (!begun && news.more() && source.comparison().now().usn() - usn > MOST_SINGLE_CHANGES) {
         mountIfOffered();

@@ -99,11 +99,16 @@ final class SignIns {
           }
 
           return ask(
-              account,
-              asked,
-              () -> {
-                accounts.noteNoVerdict(account.id());
-                return CompletableFuture.completedFuture(local);
+                  account,
+                  asked,
+                  () -> {
+                    accounts.noteNoVerdict(account.id());
+                    return CompletableFuture.completedFuture(local);
+                  })
+              .whenComplete((verdict, _) -> {
+                if (good && !local.equals(verdict)) {
+                  accounts.giveBackGrace(account.id());
+                }
               });
         });
   }

@@ -1,8 +1,10 @@
 package dev.ratchet.readonly.follower;
 
+import dev.ratchet.platform.Suspends;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's time, as a source last told it. Any thread. */
@@ -26,6 +28,12 @@ final class SourceClock implements InstantSource {
   }
 
   private final InstantSource wall;
+  private final LongSupplier suspends;
+
+  /** The uptime here is {@link System#nanoTime} with this added. */
+  private volatile long suspendedNanos;
+
+  private long suspendedAtLastAnswer;
   private volatile Told told;
 
   /** As {@link #set} last left it, whatever has been guessed since. */
@@ -36,12 +44,28 @@ final class SourceClock implements InstantSource {
   }
 
   SourceClock(InstantSource wall) {
+    this(wall, new Suspends());
+  }
+
+  SourceClock(InstantSource wall, LongSupplier suspends) {
     this.wall = wall;
+    this.suspends = suspends;
+    countSuspends();
+    suspendedAtLastAnswer = suspendedNanos;
     told = now(wall.millis());
   }
 
   private Told now(long clusterMillis) {
-    return new Told(clusterMillis, wall.millis(), System.nanoTime());
+    return new Told(clusterMillis, wall.millis(), uptime());
+  }
+
+  private long uptime() {
+    return System.nanoTime() + suspendedNanos;
+  }
+
+  /** Called several times a second, so that no request pays for a native call. */
+  synchronized void countSuspends() {
+    suspendedNanos = Math.max(suspendedNanos, suspends.getAsLong());
   }
 
   /** Before any source has told the time, with the {@link #leadMillis} of an earlier run. */
@@ -50,13 +74,17 @@ final class SourceClock implements InstantSource {
   }
 
   /**
-   * That was said at some moment between two uptimes of this machine. The time moves only as far as
-   * this proves it wrong.
+   * That was said at some moment between two readings of {@link System#nanoTime}, and before or
+   * after any suspend since the last answer. The time moves only as far as this proves it wrong.
    */
-  void set(long clusterMillis, long earliestNanos, long latestNanos) {
+  synchronized void set(long clusterMillis, long earliestNanos, long latestNanos) {
+    countSuspends();
+    long earliest = earliestNanos + suspendedAtLastAnswer;
+    long latest = latestNanos + suspendedNanos;
+    suspendedAtLastAnswer = suspendedNanos;
     Told now = now(clusterMillis);
-    long least = clusterMillis + TimeUnit.NANOSECONDS.toMillis(now.nanos - latestNanos);
-    long most = clusterMillis + TimeUnit.NANOSECONDS.toMillis(now.nanos - earliestNanos);
+    long least = clusterMillis + TimeUnit.NANOSECONDS.toMillis(now.nanos - latest);
+    long most = clusterMillis + TimeUnit.NANOSECONDS.toMillis(now.nanos - earliest);
     long own = heard != null ? told.byUptime(now.nanos) : told.latest(now);
     told = new Told(Math.max(least, Math.min(own, most)), now.wallMillis, now.nanos);
     heard = told;
@@ -64,9 +92,11 @@ final class SourceClock implements InstantSource {
 
   /**
    * A source that lacks the time counts only as one more clock, of which the latest is safest. A
-   * time that was told moves ahead only as far as this machine's clock agrees, as after a suspend.
+   * time that was told moves ahead only as far as this machine's clock agrees, as after a pause
+   * that the host hid.
    */
-  void guessed(long guessMillis) {
+  synchronized void guessed(long guessMillis) {
+    countSuspends();
     Told now = now(guessMillis);
     if (heard instanceof Told sure) {
       told = told.raisedTo(Math.min(guessMillis, sure.latest(now)), now);
@@ -83,7 +113,7 @@ final class SourceClock implements InstantSource {
   /** Once a source has told it, no jump of the machine's clock moves it. */
   @Override
   public long millis() {
-    return heard != null ? told.byUptime(System.nanoTime()) : latestMillis();
+    return heard != null ? told.byUptime(uptime()) : latestMillis();
   }
 
   /** For how long the server may serve. A frozen machine may stop either of its clocks. */

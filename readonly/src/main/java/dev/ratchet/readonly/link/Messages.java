@@ -116,10 +116,21 @@ public final class Messages {
 
   /**
    * Asks for the changes after a USN, and tells the follower's state and settings for the status.
+   *
+   * @param guesses a page of its counts of wrong passwords. It needs format 6
    */
-  public record Poll(long afterUsn, String state, List<SettingReport> settings, Troubles troubles) {
+  public record Poll(
+      long afterUsn,
+      String state,
+      List<SettingReport> settings,
+      Troubles troubles,
+      byte[] guesses) {
     public Poll(long afterUsn, String state, List<SettingReport> settings) {
-      this(afterUsn, state, settings, Troubles.NONE);
+      this(afterUsn, state, settings, Troubles.NONE, new byte[0]);
+    }
+
+    public Poll with(byte[] page) {
+      return new Poll(afterUsn, state, settings, troubles, page);
     }
 
     public static Poll read(ByteReader in) {
@@ -127,7 +138,8 @@ public final class Messages {
           in.varLong(),
           in.text(),
           in.list(from -> new SettingReport(from.text(), from.text(), from.text(), from.flag())),
-          new Troubles(in.texts(), in.texts()));
+          new Troubles(in.texts(), in.texts()),
+          in.hasMore() ? in.bytes() : new byte[0]);
     }
 
     public byte[] encode() {
@@ -143,7 +155,8 @@ public final class Messages {
                           .text(each.inUse())
                           .text(each.ofCluster())
                           .flag(each.own()));
-      return out.texts(troubles.alarms).texts(troubles.warnings).toArray();
+      out.texts(troubles.alarms).texts(troubles.warnings);
+      return (guesses.length == 0 ? out : out.bytes(guesses)).toArray();
     }
   }
 
@@ -162,6 +175,7 @@ public final class Messages {
    * @param nanos the source's monotonic clock
    * @param purgeHorizon the source's, for a copy that has these changes, or 0
    * @param timeIsGuessed the source lacks the cluster's time
+   * @param guesses a page of its counts of wrong passwords. It needs format 6
    */
   public record News(
       SessionToken end,
@@ -172,7 +186,8 @@ public final class Messages {
       long timeMillis,
       long nanos,
       long purgeHorizon,
-      boolean timeIsGuessed) {
+      boolean timeIsGuessed,
+      byte[] guesses) {
     public static News read(ByteReader in) {
       return new News(
           token(in),
@@ -183,7 +198,8 @@ public final class Messages {
           in.varLong(),
           in.fixed64(),
           in.hasMore() ? in.varLong() : 0,
-          in.hasMore() && in.flag());
+          in.hasMore() && in.flag(),
+          in.hasMore() ? in.bytes() : new byte[0]);
     }
 
     public byte[] encode() {
@@ -191,10 +207,8 @@ public final class Messages {
       ChangeCodec.write(changes, out);
       out.texts(blanked).list(passwords, HeldPassword::write);
       out.flag(more).varLong(timeMillis).fixed64(nanos);
-      if (purgeHorizon > 0 || timeIsGuessed) {
-        out.varLong(purgeHorizon).flag(timeIsGuessed);
-      }
-      return out.toArray();
+      out.varLong(purgeHorizon).flag(timeIsGuessed);
+      return (guesses.length == 0 ? out : out.bytes(guesses)).toArray();
     }
   }
 

@@ -101,14 +101,14 @@ final class FollowerLink implements Link.Handler {
           source.welcome(label, enrolment, Objects.requireNonNull(hello).newestFormat()).encode();
       case COMPARE -> supply.compare(in.list(Position::read)).encode();
       case POLL -> {
-        if (in.array().length > LONGEST_POLL) {
+        Messages.Poll poll = Messages.Poll.read(in);
+        if (in.array().length - poll.guesses().length > LONGEST_POLL) {
           throw Refused.notNow("its settings are too long");
         }
-        Messages.Poll poll = Messages.Poll.read(in);
         settings = poll.settings();
         troubles = poll.troubles();
         follows(poll.state());
-        Messages.News news = supply.after(poll.afterUsn());
+        Messages.News news = supply.after(poll.afterUsn(), poll.guesses());
         lagChanges = news.more() ? source.frontier.usn() - news.end().usn() : 0;
         yield news.encode();
       }

@@ -3,6 +3,7 @@ package dev.ratchet.readonly.source;
 import dev.ratchet.readonly.link.CallThreads;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.readonly.link.Waits;
+import dev.ratchet.security.signin.GuessExchange;
 import dev.ratchet.server.ServingParts;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,7 @@ final class Frontier {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private final ServingParts run;
+  private final GuessExchange guesses;
   private final AtomicLong lastCommon = new AtomicLong(-1);
   private @Nullable CompletableFuture<Boolean> moved;
   private @Nullable CompletableFuture<Boolean> current;
@@ -29,6 +32,7 @@ final class Frontier {
 
   Frontier(ServingParts run) {
     this.run = run;
+    guesses = run.security().readOnlyAccounts().guesses();
   }
 
   /** It stands still on a server that is opened for reads, which calls every change common. */
@@ -41,12 +45,15 @@ final class Frontier {
         run.directory().appliedUsn());
   }
 
-  /** Returns it once it has passed a USN, or after a short while. */
-  long awaitPast(long usn) throws IOException {
+  /**
+   * Returns it once it has passed a USN or the counts of guesses a change, or after a short while.
+   */
+  long awaitPast(long usn, long guessChange) throws IOException {
     requireLatelyCurrent();
-    if (usn() <= usn) {
+    BooleanSupplier stands = () -> usn() <= usn && guesses.lastChange() <= guessChange;
+    if (stands.getAsBoolean()) {
       CompletableFuture<Boolean> next = nextMove();
-      if (usn() <= usn) {
+      if (stands.getAsBoolean()) {
         Waits.on(next, PATIENCE);
       }
     }
@@ -57,11 +64,14 @@ final class Frontier {
   private synchronized CompletableFuture<Boolean> nextMove() {
     if (moved == null || moved.isDone()) {
       long from = usn();
+      long guessChange = guesses.lastChange();
       long deadline = System.nanoTime() + CURRENT_FOR.toNanos();
       moved =
           CompletableFuture.supplyAsync(
               () -> {
-                while (usn() == from && System.nanoTime() - deadline < 0) {
+                while (usn() == from
+                    && guesses.lastChange() == guessChange
+                    && System.nanoTime() - deadline < 0) {
                   LockSupport.parkNanos(TICK.toNanos());
                 }
                 return true;

@@ -75,6 +75,10 @@ public final class HeldPasswords {
     listed = false;
   }
 
+  boolean holds(long account) {
+    return sent.containsKey(account);
+  }
+
   int count() {
     return sent.size();
   }

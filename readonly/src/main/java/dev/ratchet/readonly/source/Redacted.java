@@ -30,7 +30,7 @@ public record Redacted(Change change, List<Op> ops, Set<String> blanked) {
 
   /** The attributes that the schema withholds, of each change that still has a value of one. */
   public static Set<String> withheldYetShown(List<Change> changes, Schema schema) {
-    Redaction redaction = new Redaction(schema);
+    Redaction redaction = Redaction.leavingPasswords(schema);
     Set<String> names = new HashSet<>();
     for (Change change : changes) {
       Redacted again = of(change, redaction);

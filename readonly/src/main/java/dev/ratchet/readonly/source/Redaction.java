@@ -12,6 +12,7 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.Configuration;
+import dev.ratchet.security.policy.PasswordMarks;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.Rule;
 import dev.ratchet.security.policy.SignInTerms;
@@ -40,12 +41,32 @@ import org.jspecify.annotations.Nullable;
 public final class Redaction {
   private static final List<byte[]> PLACEHOLDER = List.of(new byte[] {'*'});
 
+  private static final String PASSWORD = Types.USER_PASSWORD.name();
+
   private final Schema schema;
+  private final boolean marksPasswords;
   private final Map<String, Boolean> verdicts = new HashMap<>();
   private final Set<String> blanked = new HashSet<>();
 
   public Redaction(Schema schema) {
+    this(schema, /* marksPasswords= */ true);
+  }
+
+  private Redaction(Schema schema, boolean marksPasswords) {
     this.schema = schema;
+    this.marksPasswords = marksPasswords;
+  }
+
+  /** It gives the same for a record and for that record's copy, as a comparison needs. */
+  public static Redaction withoutMarks(Schema schema) {
+    return new Redaction(schema, /* marksPasswords= */ false);
+  }
+
+  /** For changes that have been redacted, where an empty password is no deleted one. */
+  static Redaction leavingPasswords(Schema schema) {
+    Redaction redaction = new Redaction(schema);
+    redaction.verdicts.put(PASSWORD, false);
+    return redaction;
   }
 
   /** What bars an account is no key to it, and the copy needs that whatever the schema says. */
@@ -114,11 +135,12 @@ public final class Redaction {
             new Edit.Restate(
                 attribute,
                 restate.version(),
-                inPlaceOf(attribute, !restate.values().isEmpty()),
+                inPlaceOf(attribute, restate.values()),
                 restate.step()));
+      } else if (edit instanceof Edit.Replace replace) {
+        kept.add(new Edit.Replace(attribute, inPlaceOf(attribute, replace.values())));
       } else if (!(edit instanceof Edit.Condense || edit instanceof Edit.RemovedSpellings)) {
-        boolean empties = edit instanceof Edit.Replace replace && replace.values().isEmpty();
-        kept.add(new Edit.Replace(attribute, inPlaceOf(attribute, !empties)));
+        kept.add(new Edit.Replace(attribute, inPlaceOf(attribute, /* mayHaveValues= */ true)));
       }
     }
     return kept;
@@ -147,12 +169,20 @@ public final class Redaction {
   }
 
   private AttributeState blank(AttributeState attribute) {
-    boolean mayHaveValues =
+    List<byte[]> values =
         attribute instanceof StampedValues set
-            ? !set.elements().isEmpty()
-            : !attribute.values().isEmpty();
-    return AttributeState.Whole.of(
-        attribute.name(), inPlaceOf(attribute.name(), mayHaveValues), lastStamp(attribute));
+            ? inPlaceOf(attribute.name(), !set.elements().isEmpty())
+            : inPlaceOf(attribute.name(), attribute.values());
+    return AttributeState.Whole.of(attribute.name(), values, lastStamp(attribute));
+  }
+
+  /**
+   * A read-only server must know which accounts no password opens, so that nobody acts for them.
+   */
+  private List<byte[]> inPlaceOf(String attribute, List<byte[]> allValues) {
+    return marksPasswords && attribute.equals(PASSWORD)
+        ? PasswordMarks.of(allValues)
+        : inPlaceOf(attribute, !allValues.isEmpty());
   }
 
   /** A read-only server must know which accounts have a second factor, to refuse them. */

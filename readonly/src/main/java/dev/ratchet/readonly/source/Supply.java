@@ -1,12 +1,14 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.model.Change;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.readonly.link.HeldPassword;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.security.signin.GuessExchange;
 import dev.ratchet.server.ServingParts;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ final class Supply {
   /** What the follower had when it last compared, and all that it has been sent since. */
   private final Map<RunId, Long> heads = new ConcurrentHashMap<>();
 
+  private long guessesSent;
   private long seedFromUsn;
   private long purgeHorizon;
   private long purgeFromUsn;
@@ -75,8 +78,8 @@ final class Supply {
     return changes.stream().allMatch(last -> last.usn() <= head(last.run()));
   }
 
-  synchronized Messages.News after(long afterUsn) throws IOException {
-    long untilUsn = frontier.awaitPast(afterUsn);
+  synchronized Messages.News after(long afterUsn, byte[] theirGuesses) throws IOException {
+    long untilUsn = frontier.awaitPast(afterUsn, theirGuesses.length > 0 ? -1 : guessesSent);
     List<Redacted> news = new ArrayList<>();
     long usn = afterUsn;
     for (long weight = 0; usn < untilUsn && weight < NEWS_WEIGHT; ) {
@@ -98,17 +101,33 @@ final class Supply {
       weight += RedactedJournal.weight(stretch.changes());
       usn = stretch.lastUsn();
     }
+    List<HeldPassword> changed = passwordsAfter(news);
+    byte[] ownGuesses = trade(theirGuesses);
     boolean knowsTime = run.handle().knowsTime();
     return new Messages.News(
         run.handle().sessionToken(usn),
         news.stream().map(Redacted::change).toList(),
         news.stream().flatMap(each -> each.blanked().stream()).distinct().toList(),
-        passwordsAfter(news),
+        changed,
         usn < untilUsn,
         run.handle().timeMillis(),
         System.nanoTime(),
         purgeHorizonAt(usn),
-        !knowsTime);
+        !knowsTime,
+        ownGuesses);
+  }
+
+  /** A follower has a say only on the accounts whose passwords it holds. */
+  private byte[] trade(byte[] theirs) {
+    GuessExchange guesses = run.security().readOnlyAccounts().guesses();
+    if (run.handle().format() < Format.SIXTH) {
+      guessesSent = guesses.lastChange();
+      return new byte[0];
+    }
+    guesses.take(theirs, passwords::holds);
+    GuessExchange.Page page = guesses.after(guessesSent, passwords::holds);
+    guessesSent = page.lastChange();
+    return page.bytes();
   }
 
   /** It rests on the undeletes that had arrived here, so the follower must have those first. */

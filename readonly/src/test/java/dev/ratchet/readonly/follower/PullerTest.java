@@ -16,8 +16,12 @@ import dev.ratchet.readonly.link.Link;
 import dev.ratchet.readonly.link.LinkedEnds;
 import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.security.Security;
+import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.store.StoreSettings;
 import dev.ratchet.transfer.storage.StagingRoom;
+import dev.ratchet.write.Writer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,6 +42,7 @@ final class PullerTest {
   private final long beganNanos = System.nanoTime();
   private final SourceClock clock =
       new SourceClock(InstantSource.fixed(Instant.EPOCH.minus(Duration.ofDays(1))));
+  private final FollowerHandle handle = new FollowerHandle(null, new Uplink(), clock, () -> true);
   private volatile long delayMillis;
   private volatile boolean guesses;
 
@@ -49,9 +54,11 @@ final class PullerTest {
     try (ReadOnlyDirectory data = new ReadOnlyDirectory(place);
         Folder folder = data.stage();
         Copy copy = emptyCopy(folder);
+        Writer writer = new Writer(copy.directory, handle, ReadAccess::secret);
+        Security security = new Security(copy.directory, writer, handle, SiteHelp.NONE, null);
         LinkedEnds ends = new LinkedEnds(this::answer)) {
       Messages.Comparison level = new Messages.Comparison(START, List.of(), 0);
-      Puller puller = puller(copy, data);
+      Puller puller = puller(copy, data, security);
       Contact source = new Contact(ends.toSource, "", "", Format.NEWEST, level);
       Puller.Pull pull = puller.new Pull(source, 0);
       long asked = clusterMillis();
@@ -83,7 +90,8 @@ final class PullerTest {
       LockSupport.parkNanos(MILLISECONDS.toNanos(10));
     }
     long told = guesses ? millis + Duration.ofDays(1).toMillis() : millis;
-    return new Messages.News(START, List.of(), List.of(), List.of(), false, told, nanos, 0, guesses)
+    return new Messages.News(
+            START, List.of(), List.of(), List.of(), false, told, nanos, 0, guesses, new byte[0])
         .encode();
   }
 
@@ -97,7 +105,7 @@ final class PullerTest {
     return Copy.open(folder, StoreSettings.forMemory(0));
   }
 
-  private Puller puller(Copy copy, ReadOnlyDirectory data) throws IOException {
+  private Puller puller(Copy copy, ReadOnlyDirectory data, Security security) throws IOException {
     OwnPermit permit = new OwnPermit(copy.directory, new Credential.Label("clinic", 1), "", clock);
     FollowerGate gate =
         new FollowerGate(
@@ -115,6 +123,8 @@ final class PullerTest {
         new Vault(data.file("passwords")),
         new Uplink(),
         clock,
-        new StagingRoom(() -> Long.MAX_VALUE, 0));
+        new StagingRoom(() -> Long.MAX_VALUE, 0),
+        security.readOnlyAccounts().guesses(),
+        new SessionPoints(new Uplink(), copy.mark));
   }
 }

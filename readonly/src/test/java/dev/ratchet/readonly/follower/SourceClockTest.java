@@ -59,7 +59,7 @@ final class SourceClockTest {
     assertThat(clock.millis() / DAY).isEqualTo(10);
   }
 
-  /** The first guess may have waited out the suspend. */
+  /** The first guess may have waited out the pause. */
   @ParameterizedTest
   @CsvSource({"50,8,10", "50,10,10", "50,12,12", "12,12,12", "12,50,12", "8,12,10"})
   void aGuessMovesItAheadAsFarAsTheMachinesClockAgrees(long wallDay, long guessedDay, long day) {
@@ -84,6 +84,23 @@ final class SourceClockTest {
     SourceClock clock = startedOnDay(10);
     clock.guessed(guessedDay * DAY);
     assertThat(clock.millis() / DAY).isEqualTo(day);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "a slow guess", "an answer from before", "an answer from after"})
+  void aSuspendCountsOnceWhateverComesNext(String next) {
+    AtomicLong suspended = new AtomicLong(Duration.ofDays(5).toNanos());
+    SourceClock clock = new SourceClock(InstantSource.fixed(Instant.EPOCH), suspended::get);
+    tell(clock, 10 * DAY + DAY / 2);
+    suspended.addAndGet(Duration.ofDays(2).toNanos());
+    switch (next) {
+      case "a slow guess" -> clock.guessed(8 * DAY);
+      case "an answer from before" -> tell(clock, 10 * DAY + DAY / 2);
+      case "an answer from after" -> tell(clock, 12 * DAY + DAY / 2);
+      default -> {}
+    }
+    clock.countSuspends();
+    assertThat(clock.millis() / DAY).isEqualTo(12);
   }
 
   static void tell(SourceClock clock, long millis) {

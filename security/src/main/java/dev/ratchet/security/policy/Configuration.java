@@ -136,6 +136,11 @@ public final class Configuration {
         && state.values().isEmpty();
   }
 
+  /** Whether this is a copy in which the account's password is marked as deleted. */
+  public boolean hasMarkOfNoPassword(Entry account) {
+    return secretsAreBlank && PasswordMarks.sayNone(Account.passwords(account));
+  }
+
   public void noteThatSecretsAreBlank() {
     secretsAreBlank = true;
   }

@@ -436,6 +436,15 @@ public final class Authenticator {
     }
   }
 
+  public GuessExchange guessExchange() {
+    return guesses.exchange;
+  }
+
+  /** Another server has counted the sign-in of grace that this one last took for the account. */
+  public void giveBackGrace(long account) {
+    grace.giveBack(account);
+  }
+
   public List<WrongPasswords.Source> wrongPasswords(long account) {
     return guesses.wrongPasswords.of(account);
   }

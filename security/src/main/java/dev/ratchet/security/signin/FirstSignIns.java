@@ -86,7 +86,7 @@ final class FirstSignIns {
   }
 
   static boolean lacksOldPassword(Entry account, Configuration configuration) {
-    return Account.passwords(account).isEmpty()
+    return (Account.passwords(account).isEmpty() || configuration.hasMarkOfNoPassword(account))
         && !configuration.values(GeneralSetting.OLD_DIRECTORY).isEmpty()
         && OldDirectory.gave(account)
         && account.has(View.CONTROL_FLAGS.attr(account.schema()));

@@ -12,11 +12,11 @@ import dev.ratchet.write.request.ServerWrite;
 import dev.ratchet.write.request.WriteOptions;
 import dev.ratchet.write.request.WriteResult;
 import java.nio.ByteBuffer;
-import java.util.HashSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -29,10 +29,11 @@ public final class GraceSignIns {
   private static final int MAX_ACCOUNTS = 100_000;
   private static final int NANOS_A_SECOND = 1_000_000_000;
 
-  private record Expired(long id, ByteBuffer password) {}
+  /** The times of one expired password's sign-ins that this server has taken. */
+  private record Taken(ByteBuffer password, Deque<String> times) {}
 
   private final Function<ServerWrite, CompletableFuture<WriteResult>> route;
-  private final SequencedMap<Expired, Set<String>> used = new LinkedHashMap<>();
+  private final SequencedMap<Long, Taken> used = new LinkedHashMap<>();
 
   GraceSignIns(Function<ServerWrite, CompletableFuture<WriteResult>> route) {
     this.route = route;
@@ -43,15 +44,21 @@ public final class GraceSignIns {
     if (limit == 0) {
       return CompletableFuture.completedFuture(-1L);
     }
-    Expired key = new Expired(account.id(), ByteBuffer.wrap(stored));
+    ByteBuffer password = ByteBuffer.wrap(stored);
     String time = uniqueTime(now);
     long left;
     synchronized (this) {
-      Set<String> uses = used.computeIfAbsent(key, _ -> new HashSet<>());
-      saved(account, expiredAt).forEach(uses::add);
-      left = limit - uses.size() - 1;
+      Deque<String> own =
+          used.compute(
+                  account.id(),
+                  (_, old) ->
+                      old != null && old.password.equals(password)
+                          ? old
+                          : new Taken(password, new ArrayDeque<>()))
+              .times;
+      left = limit - Stream.concat(own.stream(), saved(account, expiredAt)).distinct().count() - 1;
       if (left >= 0) {
-        uses.add(time);
+        own.add(time);
       }
       if (used.size() > MAX_ACCOUNTS) {
         used.pollFirstEntry();
@@ -63,6 +70,12 @@ public final class GraceSignIns {
     return route
         .apply(new ServerWrite.GraceUse(account.id(), account.dn(), time, expiredAt, limit))
         .thenApply(result -> result.code().equals(ResultCode.ASSERTION_FAILED) ? -1 : left);
+  }
+
+  synchronized void giveBack(long account) {
+    if (used.get(account) instanceof Taken taken) {
+      taken.times.pollLast();
+    }
   }
 
   /** Fails with assertionFailed if the account has no sign-in left. */

@@ -9,7 +9,7 @@ import dev.ratchet.model.ByteWriter;
  *
  * @param series names the stored password and the last write to the lock. Either one's change
  *     starts the count again.
- * @param tag 32 bits of a hash of the guess, salted with the stored password
+ * @param tag 32 bits of a hash of the guess, salted with the stored password, or those {@link #cut}
  * @param until when it stops counting
  * @param voidUntil the account's guesses up to this time do not count. Every report carries it, so
  *     reports may arrive in any order.
@@ -35,14 +35,25 @@ record Guess(
   /** The first byte of this kind of broadcast. */
   private static final int KIND = 1;
 
+  private static final int CUT_TAGS = 1 << 10;
+
+  /**
+   * Enough of a tag to recognise a repeat. With more, whoever has a read-only server's disk could
+   * find the typos of its passwords at the speed of a fast hash.
+   */
+  static int cut(int tag) {
+    return Math.floorMod(tag, CUT_TAGS);
+  }
+
   static Guess signIn(Target target, long millis) {
     return new Guess(target, 0, 0, millis, 0, millis, 0, "");
   }
 
-  /** The same guess, made after the sign-in at that time even if this server's clock is behind. */
-  Guess after(long signIn) {
-    return new Guess(
-        target, series, tag, Math.max(millis, signIn + 1), until, signIn, limit, source);
+  /**
+   * The same guess, made after that sign-in and that time even if this server's clock is behind.
+   */
+  Guess after(long signIn, long time) {
+    return new Guess(target, series, tag, Math.max(millis, time + 1), until, signIn, limit, source);
   }
 
   Guess from(String address) {

@@ -2,14 +2,23 @@ package dev.ratchet.security.signin;
 
 import dev.ratchet.security.policy.Policy;
 import dev.ratchet.security.signin.Guess.Target;
+import dev.ratchet.security.signin.GuessSheet.Lock;
+import dev.ratchet.security.signin.GuessSheet.Wrong;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,21 +46,55 @@ final class GuessCounts {
   private static final class Tally {
     final SequencedMap<Integer, Made> byTag = new LinkedHashMap<>();
     long voidUntil;
+
+    /** Its guesses are kept, since news of a sign-in among them may yet come. */
+    @Nullable Lock lock;
+
+    long change;
     volatile boolean any;
+
+    /** The guesses up to this time do not count. */
+    long floor() {
+      return lock == null ? voidUntil : lock.at();
+    }
+
+    Stream<Made> counting(int series) {
+      long floor = floor();
+      return byTag.values().stream().filter(made -> made.series == series && made.millis > floor);
+    }
+
+    /** The tag under which it may have this one already, whole or cut. */
+    int sameAs(int tag) {
+      int cut = Guess.cut(tag);
+      return byTag.containsKey(tag)
+          ? tag
+          : byTag.keySet().stream()
+              .filter(held -> held == cut || Guess.cut(held) == tag)
+              .findAny()
+              .orElse(tag);
+    }
   }
 
   private final Consumer<byte[]> broadcast;
   private final Map<Target, Tally> tallies = new ConcurrentHashMap<>();
   private final Map<Target, Map<Integer, CompletableFuture<?>>> underWay =
       new ConcurrentHashMap<>();
+  private final LongConsumer lift;
   private final Executor cleaner;
+
+  /** The accounts that can be locked, by the number of each one's last change. */
+  private final NavigableMap<Long, Long> changes = new TreeMap<>();
+
+  private volatile long lastChange;
 
   /** No fewer than are held. */
   private int mostHeld;
 
   private boolean cleaning;
 
-  GuessCounts(Consumer<byte[]> broadcast, Executor cleaner) {
+  /** {@code lift} is told of each account whose lockout has turned out to span a sign-in. */
+  GuessCounts(Consumer<byte[]> broadcast, LongConsumer lift, Executor cleaner) {
+    this.lift = lift;
     this.cleaner = cleaner;
     this.broadcast = broadcast;
   }
@@ -70,12 +113,10 @@ final class GuessCounts {
     int guesses = 0;
     boolean allChecked = true;
     long newest = 0;
-    for (Made made : tally.byTag.values()) {
-      if (made.series == series) {
-        guesses++;
-        allChecked &= made.checked;
-        newest = Math.max(newest, Math.min(made.millis, now));
-      }
+    for (Made made : tally.counting(series).toList()) {
+      guesses++;
+      allChecked &= made.checked;
+      newest = Math.max(newest, Math.min(made.millis, now));
     }
     // One of the unchecked may have been right.
     return new Count(allChecked ? guesses : guesses - 1, newest);
@@ -138,8 +179,16 @@ final class GuessCounts {
    * no other server hears of it.
    */
   synchronized void failed(Guess made, boolean checked) {
-    Guess guess = made.after(tally(made.target(), made.millis()).voidUntil);
+    Tally tally = tally(made.target(), made.millis());
+    Guess guess = made.after(tally.voidUntil, tally.floor());
     if (add(guess, checked, made.millis()) && checked) {
+      broadcast.accept(guess.encode());
+    }
+  }
+
+  /** Counts a guess that no broadcast has brought, and tells the other servers if it is new. */
+  synchronized void passOn(Guess guess, long now) {
+    if (add(guess, true, now)) {
       broadcast.accept(guess.encode());
     }
   }
@@ -156,37 +205,116 @@ final class GuessCounts {
     Count count = count(guess.target(), guess.series(), guess.millis());
     if (count.guesses >= guess.limit()) {
       lock.accept(count);
-      voidAll(guess.target(), count.newest);
+      LongSummaryStatistics times =
+          tally(guess.target(), guess.millis())
+              .counting(guess.series())
+              .mapToLong(Made::millis)
+              .summaryStatistics();
+      locked(
+          guess.target(),
+          new Lock(guess.series(), times.getMin(), times.getMax()),
+          guess.millis(),
+          () -> {});
     }
+  }
+
+  /** Notes a lockout. Runs {@code holds} unless a sign-in or a later lockout has outdated it. */
+  synchronized void locked(Target target, Lock lock, long now, Runnable holds) {
+    Tally tally = tally(target, now);
+    if (lock.since() <= tally.voidUntil
+        || (tally.lock instanceof Lock last && last.since() > lock.at())) {
+      return;
+    }
+    if (lock.at() > tally.floor()) {
+      tally.byTag.values().removeIf(made -> made.millis < lock.since());
+      tally.lock = lock;
+      tally.any = true;
+      changed(target, tally);
+    }
+    holds.run();
   }
 
   /** Starts the count again on every server. */
   void succeeded(Target target, long now) {
     if (tallies.get(target) instanceof Tally tally && tally.any) {
-      broadcast.accept(Guess.signIn(target, voidAll(target, now)).encode());
+      synchronized (this) {
+        long newest = tally.byTag.values().stream().mapToLong(Made::millis).max().orElse(now);
+        signedIn(target, Math.max(tally.floor(), Math.max(newest, now)), now);
+      }
     }
   }
 
-  private synchronized long voidAll(Target target, long now) {
-    Tally tally = tally(target, now);
-    long newest = tally.byTag.values().stream().mapToLong(Made::millis).max().orElse(now);
-    tally.voidUntil = Math.max(tally.voidUntil, Math.max(newest, now));
+  /** Voids the guesses up to that time, and tells the other servers if that is new. */
+  synchronized void signedIn(Target target, long millis, long now) {
+    if (voidUntil(target, tally(target, now), millis, now)) {
+      broadcast.accept(Guess.signIn(target, millis).encode());
+    }
+  }
+
+  private boolean voidUntil(Target target, Tally tally, long millis, long now) {
+    boolean news = millis > tally.voidUntil;
+    if (news) {
+      tally.voidUntil = millis;
+      if (tally.lock instanceof Lock lock && millis >= lock.since()) {
+        tally.lock = null;
+        lift.accept(target.account());
+      }
+      changed(target, tally);
+    }
     dropVoid(tally, now);
-    return tally.voidUntil;
+    return news;
+  }
+
+  private void changed(Target target, Tally tally) {
+    if (target.client().isEmpty()) {
+      changes.remove(tally.change);
+      tally.change = lastChange + 1;
+      changes.put(tally.change, target.account());
+      lastChange = tally.change;
+    }
+  }
+
+  long lastChange() {
+    return lastChange;
+  }
+
+  /** The next change's number and account. */
+  synchronized Map.@Nullable Entry<Long, Long> changeAfter(long change) {
+    return changes.higherEntry(change);
+  }
+
+  synchronized GuessSheet sheet(long account) {
+    Tally tally = tallies.getOrDefault(new Target(account, ""), new Tally());
+    List<Wrong> guesses = new ArrayList<>();
+    tally.byTag.forEach((tag, made) -> {
+      if (made.checked) {
+        guesses.add(new Wrong(made.series, Guess.cut(tag), made.millis, made.until));
+      }
+    });
+    return new GuessSheet(account, tally.voidUntil, tally.lock, guesses);
   }
 
   /** Returns whether it is news. */
   private boolean add(Guess guess, boolean checked, long now) {
     Tally tally = tally(guess.target(), now);
-    tally.voidUntil = Math.max(tally.voidUntil, guess.voidUntil());
-    dropVoid(tally, now);
+    voidUntil(guess.target(), tally, guess.voidUntil(), now);
     if (guess.millis() <= tally.voidUntil || guess.until() < now) {
       return false;
     }
-    Made old = tally.byTag.get(guess.tag());
-    boolean known = old != null && old.series == guess.series() && old.checked;
-    tally.byTag.putLast(
-        guess.tag(), new Made(guess.series(), guess.millis(), guess.until(), known || checked));
+    int held = tally.sameAs(guess.tag());
+    Made old = tally.byTag.remove(held);
+    boolean known = false;
+    Made made = new Made(guess.series(), guess.millis(), guess.until(), checked);
+    if (old != null && old.series == made.series && old.checked) {
+      known = old.millis > tally.floor() || made.millis <= tally.floor();
+      made =
+          new Made(
+              old.series, Math.max(old.millis, made.millis), Math.max(old.until, made.until), true);
+    }
+    tally.byTag.putLast(guess.tag() == Guess.cut(held) ? held : guess.tag(), made);
+    if (!known) {
+      changed(guess.target(), tally);
+    }
     if (tally.byTag.size() > Policy.MAX_FAILURES + 1) {
       tally.byTag.pollFirstEntry();
     }
@@ -196,7 +324,7 @@ final class GuessCounts {
 
   private static void dropVoid(Tally tally, long now) {
     tally.byTag.values().removeIf(made -> made.millis <= tally.voidUntil || made.until < now);
-    tally.any = !tally.byTag.isEmpty();
+    tally.any = !tally.byTag.isEmpty() || tally.lock != null;
   }
 
   private Tally tally(Target target, long now) {
@@ -235,10 +363,12 @@ final class GuessCounts {
       synchronized (this) {
         Tally tally = each.next();
         dropVoid(tally, now);
-        if (tally.byTag.size() <= guesses) {
+        int held = tally.byTag.size() + (tally.lock == null ? 0 : 1);
+        if (held <= guesses) {
+          changes.remove(tally.change);
           each.remove();
         } else {
-          left += tally.byTag.size();
+          left += held;
         }
       }
     }

@@ -36,6 +36,8 @@ final class GuessLimits {
   private final ScheduledExecutorService timer;
   private final GuessCounts counts;
   private final GuessPace pace;
+  private final RecentSignIns signIns = new RecentSignIns();
+  final GuessExchange exchange;
   final WrongPasswords wrongPasswords = new WrongPasswords();
 
   GuessLimits(
@@ -50,7 +52,8 @@ final class GuessLimits {
     this.lockouts = lockouts;
     this.clock = clock;
     this.timer = timer;
-    counts = new GuessCounts(replica::broadcast, timer);
+    counts = new GuessCounts(replica::broadcast, lockouts::forget, timer);
+    exchange = new GuessExchange(counts, this::merge);
     pace = new GuessPace(counts, timer);
     replica.listen(this::heard);
   }
@@ -103,9 +106,61 @@ final class GuessLimits {
    */
   void succeeded(Entry account) {
     Target target = everywhere(account.id());
-    if (counts.watches(target)) {
-      counts.succeeded(target, clock.millis());
+    long now = clock.millis();
+    signIns.note(account.id(), now);
+    counts.succeeded(target, now);
+  }
+
+  /** A sign-in that found no guesses was not announced, and this one was made before it. */
+  private void announceSignInAfter(Target target, long guessedAt) {
+    long signedInAt = signIns.of(target.account());
+    if (signedInAt > guessedAt && target.client().isEmpty()) {
+      counts.signedIn(target, signedInAt, clock.millis());
     }
+  }
+
+  /** No time on the sheet is taken to lie ahead, so it can void no guess that is yet to come. */
+  private void merge(GuessSheet sheet) {
+    if (!(directory.get(sheet.account()) instanceof Entry stored)) {
+      return;
+    }
+    Entry account = lockouts.withPasswords.apply(stored);
+    if (configuration.isNeverLocked(account)
+        || !(towardLockout(account, new byte[0]) instanceof Guess own)) {
+      return;
+    }
+    Target target = own.target();
+    long now = own.millis();
+    long signedInAt = Math.min(sheet.signedInAt(), now);
+    counts.signedIn(target, signedInAt, now);
+    if (sheet.lock() instanceof GuessSheet.Lock lock && lock.series() == own.series()) {
+      announceSignInAfter(target, lock.since());
+      long at = Math.min(lock.at(), now);
+      counts.locked(
+          target,
+          new GuessSheet.Lock(lock.series(), lock.since(), at),
+          now,
+          () -> {
+            lockouts.lock(account, at, now, configuration.policy(account));
+            lockouts.holdWhole(account.id());
+          });
+    }
+    for (GuessSheet.Wrong wrong : sheet.guesses()) {
+      announceSignInAfter(target, wrong.millis());
+      long millis = Math.min(wrong.millis(), now);
+      counts.passOn(
+          new Guess(
+              target,
+              wrong.series(),
+              wrong.tag(),
+              millis,
+              wrong.until(),
+              signedInAt,
+              own.limit(),
+              ""),
+          now);
+    }
+    lockAtLimit(account, own, 0);
   }
 
   /** On the replica's thread, which must not read the store. */
@@ -116,6 +171,9 @@ final class GuessLimits {
     Guess guess = Guess.decode(broadcast);
     if (!guess.source().isEmpty()) {
       wrongPasswords.note(guess.target().account(), guess.source(), guess.millis());
+    }
+    if (guess.limit() > 0) {
+      announceSignInAfter(guess.target(), guess.millis());
     }
     if (counts.heard(guess, clock.millis())) {
       timer.execute(() -> {

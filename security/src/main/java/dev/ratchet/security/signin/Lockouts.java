@@ -3,6 +3,7 @@ package dev.ratchet.security.signin;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.platform.Periodic;
 import dev.ratchet.schema.Attr;
@@ -21,7 +22,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -88,7 +91,8 @@ public final class Lockouts {
   private final Writer writer;
 
   private final InstantSource clock;
-  private final BooleanSupplier knowsTime;
+  private final ReplicaHandle replica;
+  private final Executor timer;
   private final Set<Long> ending = ConcurrentHashMap.newKeySet();
   private final Map<Long, Unsaved> unsaved = new ConcurrentHashMap<>();
 
@@ -96,7 +100,7 @@ public final class Lockouts {
   public volatile UnaryOperator<Entry> withPasswords = UnaryOperator.identity();
 
   /**
-   * Whether a full server now counts this one's wrong passwords. Only that server hears of the
+   * Whether a full server now counts this one's wrong passwords. That server hears first of the
    * sign-ins that end a count, so the lockout is its decision.
    */
   public volatile BooleanSupplier countedElsewhere = () -> false;
@@ -106,14 +110,15 @@ public final class Lockouts {
       Configuration configuration,
       Writer writer,
       InstantSource clock,
-      BooleanSupplier knowsTime,
+      ReplicaHandle replica,
       ScheduledExecutorService timer) {
     this.directory = directory;
     this.configuration = configuration;
     this.writer = writer;
 
     this.clock = clock;
-    this.knowsTime = knowsTime;
+    this.replica = replica;
+    this.timer = timer;
     Periodic.schedule(timer, "lockouts", RETRY_MILLIS, this::retry);
   }
 
@@ -148,8 +153,8 @@ public final class Lockouts {
     }
   }
 
-  /** No full server has judged a password that this one refused, so its own lockout holds whole. */
-  public void leftUnjudged(long id) {
+  /** A full server has the same lockout, or none could judge a password that this one refused. */
+  public void holdWhole(long id) {
     unsaved.computeIfPresent(
         id,
         (_, it) -> new Unsaved(it.lockedAt, it.end, it.saveFrom, it.password, it.lockStamp, false));
@@ -171,7 +176,7 @@ public final class Lockouts {
     Unsaved lockout = unsaved.get(entry.id());
     return (lockout != null && !lockout.onlyOfPasswords && holds(lockout, entry, now))
         || way.isClosed(entry, configuration, now)
-        || (!knowsTime.getAsBoolean() && way.dependsOnTime(entry, configuration));
+        || (!replica.knowsTime() && way.dependsOnTime(entry, configuration));
   }
 
   /** Whether this server refuses the account every password without a check. */
@@ -179,8 +184,19 @@ public final class Lockouts {
     return holds(unsaved.get(entry.id()), entry, now) || isClosed(Way.ANY, entry, now);
   }
 
-  /** Tells the other servers of the account's lockout, if it has a new one. Nobody waits. */
+  /**
+   * Saves the account's lockout, if it has a new one. The other sites are heard first, since a
+   * sign-in there may have come between the guesses. Nobody waits.
+   */
   void save(long id) {
+    if (isUnsaved(id)) {
+      CompletableFuture<Boolean> heard = new CompletableFuture<>();
+      replica.catchUp(heard::complete);
+      var _ = heard.thenRunAsync(() -> write(id), heard.isDone() ? Runnable::run : timer);
+    }
+  }
+
+  private void write(long id) {
     Unsaved lockout = unsaved.get(id);
     if (lockout == null) {
       return;

@@ -13,7 +13,7 @@ class GuessCountsTest {
   @Test
   void aSprayOverManyAccountsDoesNotWipeTheCountOfOne() {
     List<Runnable> cleanUps = new ArrayList<>();
-    GuessCounts counts = new GuessCounts(_ -> {}, cleanUps::add);
+    GuessCounts counts = new GuessCounts(_ -> {}, _ -> {}, cleanUps::add);
     for (int tag = 0; tag < 19; tag++) {
       counts.heard(guess(0, tag), NOW);
     }
