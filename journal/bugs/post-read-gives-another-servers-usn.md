@@ -1,21 +1,11 @@
-# The post-read control gives another server's uSNChanged
+# Post-read gave another server's uSNChanged
 
-**Found by** a model, reading the code and then testing real servers.
+**Found by** a model, testing real servers after reading the code.
 
-**How it shows.** A client of a read-only server takes `uSNChanged` from the post-read control of its write, and asserts it in the next. That gets assertionFailed (122), though nobody else has written.
+**How it showed.** A client guarded each edit with the number from its last post-read. At a read-only server the next assertion got 122, though nobody else had written.
 
-**Cause.** The server that makes a write encodes the control, and each server has its own numbers. The owner does the same for a full server, whose numbers are often equal to its own.
+**Cause.** The server that made the write encoded the control, and the client's server passed it on.
 
-**Open.** A right number must stand for the entry exactly as the write left it. We tried these on paper.
+**Fix.** The client's server reads its own number, and then asks the writer whether the entry still has the number in the control. If so, no later write is in either. Otherwise it gives 0. Its own number alone would not do: that may be a later write's, which the client's next edit would overwrite unseen. A group's `modifyTimestamp` in such a control is still the writer's.
 
-| Option | Why it fails |
-|---|---|
-| Put in the local entry's number once the write shows | Another write may have come since. The next assertion would pass and overwrite it, which is worse than a refusal. |
-| Take the whole control from the local entry | An increment would no longer read back its own number. |
-| Use the local number if the control's other values are the same | A client may ask for the number alone. |
-| Use it if the server shows nothing beyond the write | That holds only in an idle cluster. |
-| Compare a fingerprint of the entry | A group's members are not in its record, and a read-only server lacks secrets. |
-| Leave the number out | It breaks programs that work today, and gives them nothing. |
-| Read the local number, and then ask the writer whether its entry is unchanged | Exact, but a new request on two kinds of link. |
-
-**Test.** The script of this name in `known-issues/writes/`.
+**Test.** `OwnerRouteTest.postReadHasThisServersNumberUnlessAnotherWriteHasFollowed`, and `RelayedWritesTest.postReadGivesThisServersNumberWhicheverServerIsTheSource`.

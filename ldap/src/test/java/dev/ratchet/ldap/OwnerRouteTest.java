@@ -4,6 +4,7 @@ import static dev.ratchet.ldap.Clinic.BASE;
 import static dev.ratchet.ldap.Clinic.user;
 import static dev.ratchet.ldap.Expect.refused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -12,6 +13,8 @@ import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.ModifyRequest;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.controls.AssertionRequestControl;
+import com.unboundid.ldap.sdk.controls.PostReadRequestControl;
+import com.unboundid.ldap.sdk.controls.PostReadResponseControl;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.OwnerRequest;
 import dev.ratchet.schema.Dn;
@@ -21,11 +24,14 @@ import dev.ratchet.write.request.ServerWrite;
 import dev.ratchet.write.request.WriteOptions;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The writes that go to the owner without an assertion or a counter, and what it checks. */
 class OwnerRouteTest extends OneClinic {
@@ -231,5 +237,38 @@ class OwnerRouteTest extends OneClinic {
 
   private static Entry entry(int user) {
     return clinic.directory.get(Dn.of(user(user)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postReadHasThisServersNumberUnlessAnotherWriteHasFollowed(boolean followed)
+      throws Exception {
+    AtomicInteger trips = new AtomicInteger();
+    owner.route =
+        request -> {
+          if (trips.incrementAndGet() == 2 && followed) {
+            assertThatCode(
+                    () -> {
+                      try (LDAPConnection other = clinic.as(9)) {
+                        other.modify(
+                            user(9), new Modification(ModificationType.REPLACE, "mobile", "9"));
+                      }
+                    })
+                .doesNotThrowAnyException();
+          }
+          owner.forward(request);
+        };
+    ModifyRequest write =
+        new ModifyRequest(
+            user(9), new Modification(ModificationType.REPLACE, "title", "t" + followed));
+    write.setControls(
+        new AssertionRequestControl("(sn=*)"), new PostReadRequestControl("uSNChanged", "title"));
+
+    var after = PostReadResponseControl.get(admin.modify(write)).getEntry();
+
+    assertThat(trips).hasValue(2);
+    assertThat(after.getAttributeValue("title")).isEqualTo("t" + followed);
+    assertThat(after.getAttributeValueAsLong("uSNChanged"))
+        .isEqualTo(followed ? 0 : entry(9).usnChanged());
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.unboundid.asn1.ASN1OctetString;
 import com.unboundid.ldap.sdk.Control;
 import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPResult;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.ModifyRequest;
@@ -14,6 +15,8 @@ import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.controls.AssertionRequestControl;
+import com.unboundid.ldap.sdk.controls.PostReadRequestControl;
+import com.unboundid.ldap.sdk.controls.PostReadResponseControl;
 import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.readonly.Hospital.Machine;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write that a read-only server passes on keeps its date, and the meaning of its assertion. */
 final class RelayedWritesTest {
@@ -54,6 +58,29 @@ final class RelayedWritesTest {
       assertThat(onceTaken(() -> client.modify(write))).isEqualTo(ResultCode.SUCCESS);
       assertThat(onceTaken(() -> client.modify(write))).isEqualTo(ResultCode.ASSERTION_FAILED);
     }
+  }
+
+  /** Only one of the sources is the owner. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ann", "staff"})
+  void postReadGivesThisServersNumberWhicheverServerIsTheSource(String name) throws Exception {
+    for (Machine other : hospital.full) {
+      clinic.block(List.of(other));
+      Hospital.eventually(() -> assertThat(clinic.source()).isNotEqualTo(other));
+      clinic.catchUp();
+      try (LDAPConnection client = clinic.connectAs("admin")) {
+        ModifyRequest write = describe(name, "numbered");
+        write.setControls(
+            new AssertionRequestControl("(objectClass=*)"),
+            new PostReadRequestControl("uSNChanged"));
+        LDAPResult[] result = new LDAPResult[1];
+        assertThat(onceTaken(() -> result[0] = client.modify(write))).isEqualTo(ResultCode.SUCCESS);
+
+        assertThat(PostReadResponseControl.get(result[0]).getEntry().getAttribute("uSNChanged"))
+            .isEqualTo(client.getEntry(dn(name), "uSNChanged").getAttribute("uSNChanged"));
+      }
+    }
+    clinic.block(List.of());
   }
 
   /** Another server's value would pass it. Only one of the sources is the owner. */

@@ -97,6 +97,16 @@ public final class LdapReply {
     return this;
   }
 
+  /** The value of a control, or null. */
+  public byte @Nullable [] control(String oid) {
+    for (ResponseControl each : controls == null ? List.<ResponseControl>of() : controls) {
+      if (each.oid.equals(oid)) {
+        return each.value;
+      }
+    }
+    return null;
+  }
+
   /** Reads what {@link #forServer} gave on another server. */
   public static LdapReply of(Reply passed) {
     LdapReply reply = new LdapReply(passed.code(), passed.matchedDn(), passed.message());

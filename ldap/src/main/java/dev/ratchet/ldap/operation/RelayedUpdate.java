@@ -9,24 +9,18 @@ import dev.ratchet.ldap.message.Filters;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.message.PasswordChange;
-import dev.ratchet.ldap.message.RequestControl;
 import dev.ratchet.ldap.message.RequestKind;
 import dev.ratchet.ldap.serving.Relay;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerException;
-import dev.ratchet.ldap.wire.BerReader;
-import dev.ratchet.ldap.wire.BerWriter;
-import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.SessionToken;
-import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
-import dev.ratchet.schema.Schema;
-import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.route.JudgedAssertion;
 import dev.ratchet.security.route.LocalTerms;
+import dev.ratchet.security.route.NumberCheck;
 import dev.ratchet.security.route.Routed;
 import dev.ratchet.write.Pauses;
 import dev.ratchet.write.request.Requester;
@@ -88,9 +82,20 @@ public final class RelayedUpdate {
         requester -> {
           Requester sender = new Sender(requester, run.pauses, request.earliestNanos);
           Trip trip = judged -> relay.update(caller, request.bytes(), judged, sender);
-          return assertion != null && Dn.parseOrNull(request.target()) instanceof Dn dn
-              ? judgeAndSend(run, assertion, dn, trip, JudgedAssertion.MOST_JUDGEMENTS)
-              : trip.with(null);
+          SessionToken source = run.replica.sessionToken(0);
+          CompletableFuture<LdapReply> passed =
+              assertion != null && Dn.parseOrNull(request.target()) instanceof Dn dn
+                  ? judgeAndSend(run, assertion, dn, trip, JudgedAssertion.MOST_JUDGEMENTS)
+                  : trip.with(null);
+          return passed.thenCompose(reply ->
+              ReadEntries.withOwnNumber(
+                  reply,
+                  run,
+                  source,
+                  check ->
+                      relay
+                          .update(caller, check.encode(), null, sender)
+                          .thenApply(answer -> answer.code.equals(ResultCode.COMPARE_TRUE))));
         },
         Function.identity());
     return true;
@@ -128,6 +133,10 @@ public final class RelayedUpdate {
       byte[] message,
       byte @Nullable [] judged,
       Requester requester) {
+    if (NumberCheck.decode(message) instanceof NumberCheck check) {
+      return CompletableFuture.supplyAsync(
+          () -> LdapReply.of(check.answer(run.directory, run.replica)), run.pool);
+    }
     try {
       LdapRequest request = ForwardedUpdates.read(run, message, requester);
       request.check();
@@ -184,7 +193,8 @@ public final class RelayedUpdate {
             new Update(run, caller, request)
                 .submitAnywhere(requester, conditions)
                 .thenApplyAsync(
-                    reply -> withoutSecrets(reply.get(), run.directory.schema()), run.pool);
+                    reply -> ReadEntries.withoutSecrets(reply.get(), run.directory.schema()),
+                    run.pool);
         case EXTENDED -> {
           PasswordChange change = PasswordChange.of(request);
           yield run.security
@@ -200,30 +210,5 @@ public final class RelayedUpdate {
     } catch (BerException malformed) {
       return completedFuture(LdapReply.malformed(malformed));
     }
-  }
-
-  /** No secret may reach a read-only server, whoever its client is. */
-  private static LdapReply withoutSecrets(LdapReply reply, Schema schema) {
-    return reply
-        .editControl(RequestControl.PRE_READ.oid, entry -> withoutSecrets(entry, schema))
-        .editControl(RequestControl.POST_READ.oid, entry -> withoutSecrets(entry, schema));
-  }
-
-  private static byte[] withoutSecrets(byte[] entry, Schema schema) {
-    BerReader in = new BerReader(entry).enter(Tag.SEARCH_ENTRY);
-    BerWriter out = new BerWriter(entry.length);
-    int whole = out.begin(Tag.SEARCH_ENTRY);
-    out.octets(Tag.OCTETS, in.octets(Tag.OCTETS));
-    int kept = out.begin(Tag.SEQUENCE);
-    for (BerReader attributes = in.enter(Tag.SEQUENCE); attributes.hasMore(); ) {
-      byte[] attribute = attributes.octets(Tag.SEQUENCE);
-      AttributeType type = schema.attr(new BerReader(attribute).text(Tag.OCTETS)).type();
-      if (!ReadAccess.secret(type)) {
-        out.octets(Tag.SEQUENCE, attribute);
-      }
-    }
-    out.end(kept);
-    out.end(whole);
-    return out.toArray();
   }
 }

@@ -18,6 +18,7 @@ import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.model.SessionToken;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.PolicyState;
@@ -115,7 +116,7 @@ public final class Update {
         return answer(run.security.writes().refuseMalformed(caller, operation, target, malformed));
       }
       Supplier<CompletableFuture<Supplier<LdapReply>>> submit =
-          () -> next.apply(write, options.forRequester(requester)).thenApply(this::replyTo);
+          () -> next.apply(write, options.forRequester(requester)).thenCompose(this::replyTo);
       return request.size() > MAX_QUICK_BYTES
           ? submit.get()
           : run.disk.startAfter(request.timeline, () -> fetch(write), submit);
@@ -125,12 +126,26 @@ public final class Update {
   }
 
   /** The reply reads entries, which the thread that ends a write must not. */
-  private Supplier<LdapReply> replyTo(Routed routed) {
+  private CompletableFuture<Supplier<LdapReply>> replyTo(Routed routed) {
     request.audited = routed.audited();
-    return () ->
+    if ((preRead != null || postRead != null)
+        && routed instanceof Routed.Answered(var passed, _, SessionToken owner)
+        && owner != null) {
+      return completedFuture(passed)
+          .thenComposeAsync(
+              _ ->
+                  ReadEntries.withOwnNumber(
+                      LdapReply.of(passed),
+                      run,
+                      owner,
+                      check -> run.security.route().ask(caller, check)),
+              run.pool)
+          .thenApply(reply -> () -> reply);
+    }
+    return completedFuture(() ->
         routed instanceof Routed.Here(WriteResult result)
             ? replyWithEntries(result)
-            : LdapReply.of(routed.reply());
+            : LdapReply.of(routed.reply()));
   }
 
   private CompletableFuture<Supplier<LdapReply>> answer(WriteResult refusal) {

@@ -56,7 +56,7 @@ final class OwnerService implements OwnerHandle.Handler {
 
     return catchUp(mail.seen())
         .thenComposeAsync(
-            caughtUp -> caughtUp ? update(mail, requester) : refused(BEHIND), route.pool)
+            caughtUp -> caughtUp ? update(mail, requester) : unwritten(BEHIND), route.pool)
         .thenApplyAsync(routed -> answer(mail, routed), route.pool);
   }
 
@@ -79,12 +79,15 @@ final class OwnerService implements OwnerHandle.Handler {
   }
 
   private CompletableFuture<Routed.Answered> update(OwnerMail.Request mail, Requester requester) {
+    if (NumberCheck.decode(mail.message()) instanceof NumberCheck check) {
+      return unwritten(check.answer(directory, replica));
+    }
     UnaryOperator<WriteOptions> conditions =
         mail.judged() instanceof JudgedAssertion judged
             ? judged.conditions(directory, replica)
             : UnaryOperator.identity();
     if (conditions == null) {
-      return refused(Reply.of(ResultCode.ASSERTION_FAILED, ""));
+      return unwritten(Reply.of(ResultCode.ASSERTION_FAILED, ""));
     }
     UnaryOperator<WriteOptions> asOwner =
         options -> conditions.apply(options).forRequester(requester).needingOwner();
@@ -100,11 +103,11 @@ final class OwnerService implements OwnerHandle.Handler {
           requester,
           (write, options) -> route.end.make(mail.caller(), write, asOwner.apply(options)));
     } catch (LDAPException refusal) {
-      return refused(Reply.of(refusal));
+      return unwritten(Reply.of(refusal));
     }
   }
 
-  private static CompletableFuture<Routed.Answered> refused(Reply reply) {
+  private static CompletableFuture<Routed.Answered> unwritten(Reply reply) {
     return completedFuture(new Routed.Answered(reply, /* audited= */ false));
   }
 

@@ -156,7 +156,7 @@ final class OwnerTrip implements OwnerRequest {
         .thenCompose(shown -> shown ? siteShowsAsMuch() : completedFuture(false))
         .thenApply(shown ->
             shown || !saved
-                ? new Routed.Answered(answer.reply(), answer.audited())
+                ? new Routed.Answered(answer.reply(), answer.audited(), answer.seen())
                 : Routed.Miss.UNSHOWN);
   }
 

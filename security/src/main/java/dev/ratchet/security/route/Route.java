@@ -6,6 +6,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.model.OwnerHandle;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.RequestStage;
+import dev.ratchet.model.SessionToken;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.signin.GraceSignIns;
@@ -91,6 +92,16 @@ public final class Route implements AutoCloseable {
                 write::encode,
                 given -> makeHere(caller, write, given)))
         .thenApplyAsync(this::resultOf, pool);
+  }
+
+  /** Whether the check holds at the owner, once that shows all that this server does now. */
+  public CompletableFuture<Boolean> ask(Caller caller, NumberCheck check) {
+    SessionToken seen = replica.sessionToken(directory.seenUsn());
+    OwnerQuestion question =
+        new OwnerQuestion(
+            new OwnerMail.Request(seen, caller, check.encode(), null, replica.timeMillis(), 0));
+    replica.owner().submit(question);
+    return question.holds;
   }
 
   /** What this server does as the owner, for {@link OwnerHandle#serve}. */

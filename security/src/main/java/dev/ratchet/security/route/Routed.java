@@ -1,7 +1,9 @@
 package dev.ratchet.security.route;
 
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.model.SessionToken;
 import dev.ratchet.write.request.WriteResult;
+import org.jspecify.annotations.Nullable;
 
 /** How a write's {@link Route} ended. */
 public sealed interface Routed {
@@ -23,8 +25,16 @@ public sealed interface Routed {
     }
   }
 
-  /** The owner has saved or refused it, or it was refused as it was about to leave. */
-  record Answered(Reply reply, boolean audited) implements Routed {}
+  /**
+   * The owner has saved or refused it, or it was refused as it was about to leave.
+   *
+   * @param owner a point in the owner's journal, once its answer has come back
+   */
+  record Answered(Reply reply, boolean audited, @Nullable SessionToken owner) implements Routed {
+    public Answered(Reply reply, boolean audited) {
+      this(reply, audited, null);
+    }
+  }
 
   /** It has no answer that this server could give. */
   enum Miss implements Routed {

@@ -1,0 +1,48 @@
+package dev.ratchet.security.route;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.model.SessionToken;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the server that made a write whether its entry still has the uSNChanged that the write gave
+ * it. It travels in the place of a write, and to the owner only from format 6 on.
+ *
+ * @param writer any point in that server's journal, since no other's numbers count
+ */
+public record NumberCheck(SessionToken writer, long entryId, long number) {
+  /**
+   * That of an LDAP compare, as which it is framed. A read-only server does not know the cluster's
+   * format, and a source of release 0.7.0 answers a compare with a plain refusal.
+   */
+  private static final int TAG = 0x6E;
+
+  /** Null for any other message. */
+  public static @Nullable NumberCheck decode(byte[] message) {
+    ByteReader frame = new ByteReader(message);
+    if (!frame.hasMore() || frame.unsignedByte() != TAG) {
+      return null;
+    }
+    ByteReader in = new ByteReader(frame.bytes());
+    return new NumberCheck(SessionToken.decode(in.bytes()), in.fixed64(), in.varLong());
+  }
+
+  /** A length of under 128 is written as in BER. */
+  public byte[] encode() {
+    ByteWriter out = new ByteWriter().bytes(writer.encode()).fixed64(entryId).varLong(number);
+    return new ByteWriter().unsignedByte(TAG).bytes(out.toArray()).toArray();
+  }
+
+  public Reply answer(Directory directory, ReplicaHandle replica) {
+    boolean holds =
+        writer.run().equals(replica.sessionToken(0).run())
+            && directory.get(entryId) instanceof Entry entry
+            && entry.usnChanged() == number;
+    return Reply.of(holds ? ResultCode.COMPARE_TRUE : ResultCode.COMPARE_FALSE, "");
+  }
+}
