@@ -510,7 +510,12 @@ public final class Replica {
         awaited,
         gate.state() == State.SERVING ? site.status().refusal() : gate.nextStep(),
         peers.status(),
-        LayoutWarnings.of(self.settings(), ledger),
+        Stream.of(
+                LayoutWarnings.of(self.settings(), ledger),
+                peers.fitness().warnings(),
+                planner.warnings())
+            .flatMap(List::stream)
+            .toList(),
         ledger.roster().activeAnd(named),
         ledger.roster().identityChanges(),
         ledger.format(),

@@ -13,6 +13,7 @@ import dev.ratchet.platform.ThreadPriorities;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Host;
+import dev.ratchet.replication.port.Intake;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Ports;
 import dev.ratchet.replication.port.Ticket;
@@ -469,6 +470,11 @@ final class Run implements Host {
   @Override
   public void restart(String reason) {
     end(new Ending.Restart(reason));
+  }
+
+  @Override
+  public Intake seedIntake() {
+    return seeding.intake();
   }
 
   @Override

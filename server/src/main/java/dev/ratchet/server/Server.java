@@ -236,7 +236,7 @@ public final class Server implements ServerProcess {
     supervisor
         .run()
         .ifPresent(run -> {
-          counters.put("seed_copied_bytes", run.seeding().copiedBytes());
+          counters.put("seed_copied_bytes", run.seeding().intake().bytes());
           counters.put("seed_size_bytes", run.seeding().totalBytes());
           run.storage()
               .ifPresent(storage -> {

@@ -206,7 +206,7 @@ public final class Replicas {
   private List<String> warnings(ReplicaStatus status) {
     List<String> warnings =
         new ArrayList<>(server.hasTokenSource() ? List.of() : List.of(NO_TOKEN));
-    warnings.addAll(status.layoutWarnings());
+    warnings.addAll(status.warnings());
     warnings.addAll(server.clusterSettings().faults());
     warnings.add(syslogTrouble);
     warnings.add(StartUpCache.warning());

@@ -16,8 +16,10 @@ import dev.ratchet.replication.wire.Message.LayerMessage;
 import dev.ratchet.replication.wire.Message.LayerRelease;
 import dev.ratchet.replication.wire.Message.LayerReply;
 import dev.ratchet.replication.wire.Message.LayersBusy;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ public final class CatchUpPlanner {
   private final LayerFetch fetch;
   private final LayerSupply supply;
   private final SeedFetch seed;
+  private final Sources sources;
   private final LinkedHashSet<String> nearby = new LinkedHashSet<>();
   private @Nullable Peer current;
   private long unannouncedBacklog;
@@ -55,7 +58,8 @@ public final class CatchUpPlanner {
     meter = new CatchUpMeter(self, applier);
     site = new SiteFetches(peers, log.ledger().vector());
     supply = new LayerSupply(self, log, applier, peers, layers);
-    fetch = new LayerFetch(self, log, applier, peers, pacing, layers, site, supply);
+    sources = new Sources(self, peers);
+    fetch = new LayerFetch(self, log, applier, peers, pacing, layers, site, supply, sources);
     seed = new SeedFetch(self, peers);
   }
 
@@ -125,6 +129,33 @@ public final class CatchUpPlanner {
     return seed.activity() instanceof String copying ? copying : fetch.lackOfRoom();
   }
 
+  /** Who holds up a transfer to or from this server, as sentences for the status. */
+  public List<String> warnings() {
+    List<String> warnings = new ArrayList<>();
+    List<String> slow =
+        peers.all().stream()
+            .filter(peer -> peer.lags() && (supply.lendsTo(peer) || peer.holdsSeedSlot()))
+            .map(Peer::address)
+            .toList();
+    if (!slow.isEmpty()) {
+      warnings.add(
+          "Its files go too slowly to " + String.join(", ", slow) + ", so it supplies others too.");
+    }
+    if (fetch.laggingSource() instanceof Peer source) {
+      warnings.add(
+          "It catches up from "
+              + source.address()
+              + ", which lags. No other server in reach has the changes.");
+    }
+    if (!fetch.awaitedMates().isEmpty()) {
+      warnings.add(
+          "It has fetched its site's backlog, and waits for "
+              + String.join(", ", fetch.awaitedMates())
+              + " to do the same.");
+    }
+    return warnings;
+  }
+
   /** Whether the peer has changes that its ordinary stream will not bring. */
   static boolean isAhead(Peer peer) {
     InboundReplication.State state = peer.inbound().state();
@@ -161,6 +192,7 @@ public final class CatchUpPlanner {
    */
   public void steer(long leastSeedUsn) {
     seed.advance();
+    peers.fitness().setFetch(seed.isUnderWay() ? seed.standing() : fetch.standing());
     if (seed.isUnderWay()) {
       return;
     } else if (!self.isEmpty()) {
@@ -177,15 +209,18 @@ public final class CatchUpPlanner {
   private void steerBacklog() {
     offTreePulls.advance(peers.active());
     meter.measure(announcedUsn());
+    if (fetch.laggingSource() instanceof Peer slow && leaves(slow)) {
+      fetch.end();
+    }
     if (fetch.isUnderWay() || goesOnReplaying()) {
       return;
     }
     Peer best = chooseSource();
-    if (best == null || !best.isLocal()) {
+    if (best == null || !best.isLocal() || !sources.isSound(best)) {
       if (site.endOfChain(this::mayJoin) instanceof Peer relay) {
         fetch.ask(relay);
         return;
-      } else if (best == null || leavesWanToOthers()) {
+      } else if (best == null || (!best.isLocal() && leavesWanToOthers())) {
         return;
       }
     }
@@ -198,15 +233,56 @@ public final class CatchUpPlanner {
     }
   }
 
+  /** A source that does not keep up is left only for one that does. */
+  private boolean leaves(Peer slow) {
+    sources.lookForOthers();
+    boolean hasOther =
+        site.endOfChain(relay -> mayJoin(relay) && sources.isSound(relay)) != null
+            || peers.active().stream()
+                .anyMatch(peer ->
+                    isAhead(peer)
+                        && sources.isSound(peer)
+                        && isOnOffer(peer)
+                        && suitsInstead(peer, slow));
+    if (hasOther) {
+      self.note(Notice.CATCHING_UP, "leaving " + slow.address() + ", which does not keep up");
+      sources.passOver(slow);
+      site.decline(slow);
+    }
+    return hasOther;
+  }
+
+  /** It does not if it could only give a copy of the whole directory. */
+  private boolean suitsInstead(Peer peer, Peer slow) {
+    return !peer.equals(slow)
+        && (peer.inbound().state() == InboundReplication.State.BEHIND || suitsLayers(peer));
+  }
+
+  private boolean isOnOffer(Peer peer) {
+    return peer.isInReach()
+        && peer.inbound().mayRetry()
+        && !offTreePulls.holdsBack(peer)
+        && !sources.rests(peer);
+  }
+
+  /** A replay that waits for this server's own disk would gain nothing elsewhere. */
+  private boolean holdsUpReplay(Peer source) {
+    return source.inbound().standsStill() || (source.lags() && source.inbound().next() == null);
+  }
+
   private boolean goesOnReplaying() {
     if (current != null) {
       announce(current);
-      if (current.isInReach() && current.inbound().isBulk() && !triesLayersAgain(current)) {
+      if (current.isInReach()
+          && current.inbound().isBulk()
+          && !triesLayersAgain(current)
+          && !(holdsUpReplay(current) && leaves(current))) {
         return true;
       }
       if (current.inbound().isBulk()) {
         current.inbound().stop();
       } else if (current.inbound().state() != InboundReplication.State.BEHIND) {
+        sources.forgive();
         peers.all().forEach(peer -> peer.inbound().retryIfBehind());
       }
       current = null;
@@ -225,16 +301,23 @@ public final class CatchUpPlanner {
   }
 
   private @Nullable Peer chooseSource() {
-    if (choose(InboundReplication.State.BEHIND) instanceof Peer ahead) {
+    Peer ahead = choose(InboundReplication.State.BEHIND);
+    if (ahead != null && !sources.isPassedOver(ahead)) {
       return ahead;
     }
     Peer trimmed = choose(InboundReplication.State.TRIMMED);
-    return trimmed == null || mayBeSuppliedElsewhere(trimmed) ? null : trimmed;
+    return trimmed == null
+            || mayBeSuppliedElsewhere(trimmed)
+            || (ahead != null && !(sources.isSound(trimmed) && suitsLayers(trimmed)))
+        ? ahead
+        : trimmed;
   }
 
   /** What one serving server is about to mount, its whole site will need at once. */
   private boolean mayJoin(Peer relay) {
-    return fetch.mayAsk(relay) && ((self.isServing() && relay.isServing()) || isAnyAhead());
+    return fetch.mayAsk(relay)
+        && !sources.rests(relay)
+        && ((self.isServing() && relay.isServing()) || isAnyAhead());
   }
 
   /** Of servers that start together, the one with the lowest address fetches over the WAN. */
@@ -268,6 +351,7 @@ public final class CatchUpPlanner {
       if (peer.isInReach()
           && (inbound.isUnanswered()
               || offTreePulls.holdsBack(peer)
+              || (sources.rests(peer) && !suitsLayers(trimmed))
               || (inbound.state() == InboundReplication.State.ACTIVE && inbound.backlog() > 0))) {
         return true;
       }
@@ -317,9 +401,7 @@ public final class CatchUpPlanner {
     for (Peer peer : peers.active()) {
       InboundReplication inbound = peer.inbound();
       if (inbound.state() == state
-          && peer.isInReach()
-          && inbound.mayRetry()
-          && !offTreePulls.holdsBack(peer)
+          && isOnOffer(peer)
           && (best == null || rank(peer) > rank(best))) {
         best = peer;
       }
@@ -330,7 +412,9 @@ public final class CatchUpPlanner {
   }
 
   private int rank(Peer peer) {
-    return (peer.isLocal() ? 8 : 0)
+    return (sources.isPassedOver(peer) ? 0 : 32)
+        + (peer.isLocal() ? 16 : 0)
+        + (peer.lags() ? 0 : 8)
         + (suitsLayers(peer) ? 4 : 0)
         + (peer.needsMeAsWitness() ? 2 : 0)
         + (peer.isServing() ? 1 : 0);
@@ -349,6 +433,7 @@ public final class CatchUpPlanner {
     for (Peer peer : peers.all()) {
       if (peer.isLocal()
           && peer.isInReach()
+          && !sources.isPassedOver(peer)
           && (peer.inbound().state() == InboundReplication.State.BEHIND
               || (peer.inbound().state() == InboundReplication.State.TRIMMED && suitsLayers(peer))
               || peer.inbound().isUnanswered())) {

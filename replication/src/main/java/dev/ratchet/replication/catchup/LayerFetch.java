@@ -4,6 +4,7 @@ import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.ledger.Vector;
+import dev.ratchet.replication.link.Fitness;
 import dev.ratchet.replication.link.InboundReplication;
 import dev.ratchet.replication.link.Pacing;
 import dev.ratchet.replication.link.Peer;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class LayerFetch {
   private static final long BUSY_MILLIS = 200;
 
-  /** How long a source may take to answer. */
+  /** How long a source may take to answer, or to send more of a file that it has. */
   private static final long PATIENCE_MILLIS = 10_000;
 
   /** How long a source whose layers are of no use is left alone. A copy or a replay is tried. */
@@ -43,6 +44,8 @@ final class LayerFetch {
 
   /** A fetch goes on where the last one failed, so another try costs little. */
   private static final int TRIES = 3;
+
+  private static final long NEVER = Long.MAX_VALUE / 2;
 
   /** A chain that carries this many times what a server needs would only hold it up. */
   private static final int LONG_FETCH_FACTOR = 8;
@@ -72,6 +75,7 @@ final class LayerFetch {
   private final long usnAtStart;
   private final SiteFetches site;
   private final LayerSupply supply;
+  private final Sources sources;
   private final Deque<Unapplied> unapplied = new ArrayDeque<>();
   private final Map<String, Long> shunnedUntil = new HashMap<>();
   private final Map<String, Long> replayedUntil = new HashMap<>();
@@ -83,6 +87,14 @@ final class LayerFetch {
 
   /** Present once the store is ready for what was taken. */
   private @Nullable MountBarrier barrier;
+
+  /** Present until the files have arrived. */
+  private @Nullable FetchPace pace;
+
+  /** When a mate was first ready with layers while this server was not. */
+  private long awaitedAt = NEVER;
+
+  private boolean outrun;
 
   private long question;
   private long patientUntil;
@@ -100,7 +112,9 @@ final class LayerFetch {
       Pacing pacing,
       Layers layers,
       SiteFetches site,
-      LayerSupply supply) {
+      LayerSupply supply,
+      Sources sources) {
+    this.sources = sources;
     this.supply = supply;
     this.self = self;
     this.log = log;
@@ -170,6 +184,7 @@ final class LayerFetch {
       end();
     } else {
       taken = new Taken(peer, offer, gain, self.now(), wastesWan(peer, offer, gain.count()));
+      pace = new FetchPace(self, peers);
       hasFiles = true;
       lackOfRoom = null;
       self.note(
@@ -220,13 +235,14 @@ final class LayerFetch {
     double replayMillis = (double) REPLAY_MILLIS * fetch.gain.count() / self.tuning().healBacklog();
     return fetch.onTrial
         && self.reached(fetch.beganAt + TRIAL_MILLIS)
-        && layers.fetchedBytes() * replayMillis
+        && layers.intake().bytes() * replayMillis
             < (double) fetch.gain.bytes() * (self.now() - fetch.beganAt);
   }
 
   /** From here on the source may fail, or supply another. */
   void arrived(long ticket) {
     if (ticket == question) {
+      pace = null;
       release();
     }
   }
@@ -237,6 +253,7 @@ final class LayerFetch {
     }
     if (failure == null) {
       failures.clear();
+      sources.forgive();
       MemberLists members = log.ledger().siteLists().of(self.settings().site());
       barrier = new MountBarrier(self, peers, site, members, self.now() - taken.beganAt);
     } else if (failure.lacksRoom()) {
@@ -279,6 +296,10 @@ final class LayerFetch {
     while (!unapplied.isEmpty() && unapplied.element().lastUsn <= applier.appliedUsn()) {
       unapplied.remove();
     }
+    if (pace != null) {
+      pace.measure(layers.intake());
+    }
+    outrun = taken != null && barrier == null && self.isServing() && (outrun || isOutrun(taken));
     if (taken != null && taken.gain.isCoveredBy(vector::head)) {
       end();
     } else if (source != null) {
@@ -287,7 +308,13 @@ final class LayerFetch {
       if (source.isLocal() ? !source.isInReach() : source.isClosed()) {
         fail(source, "it is out of reach");
       } else if (taken == null && self.reached(patientUntil)) {
+        sources.passOver(source);
         fail(source, "it made no offer");
+      } else if (pace != null && pace.unfedMillis() > PATIENCE_MILLIS && site.isReady(source)) {
+        sources.passOver(source);
+        fail(source, "it sends nothing");
+      } else if (pace != null && pace.hangs()) {
+        release();
       } else if (taken != null && isSlowerThanReplay(taken)) {
         self.note(Notice.CATCHING_UP, "the line is too slow for layers that are mostly held here");
         turnToReplay(source);
@@ -327,10 +354,43 @@ final class LayerFetch {
             + " ms");
   }
 
-  private void end() {
+  /** The source, if it lags and this server waits for it. */
+  @Nullable Peer laggingSource() {
+    return source != null && source.lags() && (pace == null || pace.isHeldUpBySource())
+        ? source
+        : null;
+  }
+
+  Fitness.Fetch standing() {
+    if (taken == null || barrier != null) {
+      return Fitness.Fetch.NONE;
+    }
+    return outrun ? Fitness.Fetch.OUTRUN : pace == null ? Fitness.Fetch.SOUND : pace.standing();
+  }
+
+  /** Whether mates that were ready have mounted without this server, or have waited long enough. */
+  private boolean isOutrun(Taken fetch) {
+    if (site.isAnyWaiting()) {
+      awaitedAt = Math.min(awaitedAt, self.now());
+      return self.now() - awaitedAt
+          > MountBarrier.patienceMillis(
+              awaitedAt - fetch.beganAt, standing() == Fitness.Fetch.LAGS);
+    }
+    return awaitedAt != NEVER
+        && peers.active().stream()
+            .anyMatch(peer -> peer.isLocal() && peer.isServing() && CatchUpPlanner.isAhead(peer));
+  }
+
+  /** The mates that keep it from mounting what it has fetched. */
+  List<String> awaitedMates() {
+    return barrier == null ? List.of() : barrier.overdue();
+  }
+
+  /** Drops whatever is under way. The files that have arrived stay. */
+  void end() {
     layers.cancelFetch();
     if (taken != null) {
-      if (source != null) {
+      if (source != null || pace != null) {
         supply.withdraw(taken.offer);
       }
       peers.all().forEach(peer -> peer.inbound().retryIfBehind());
@@ -338,6 +398,9 @@ final class LayerFetch {
     release();
     taken = null;
     barrier = null;
+    pace = null;
+    awaitedAt = NEVER;
+    outrun = false;
   }
 
   private void release() {
@@ -386,7 +449,7 @@ final class LayerFetch {
     long arrived =
         source == null
             ? count
-            : (long) ((double) count * layers.fetchedBytes() / taken.gain.bytes());
+            : (long) ((double) count * layers.intake().bytes() / taken.gain.bytes());
     return new ReplicaStatus.CatchUp(arrived, count - arrived, self.now() - taken.beganAt);
   }
 

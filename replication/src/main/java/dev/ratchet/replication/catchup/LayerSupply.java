@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers peers that ask for layers. It supplies one server of each site at a time, and sends the
- * others to that one, so that they form a chain and every link carries the files once.
+ * others to that one, so that they form a chain and every link carries the files once. A borrower
+ * that lags goes on fetching, but nobody is sent to it.
  */
 final class LayerSupply {
   private static final int READ_WEIGHT = 1 << 20;
@@ -158,11 +159,15 @@ final class LayerSupply {
 
   private String borrowerIn(String site) {
     for (Peer peer : loans.keySet()) {
-      if (peer.isInReach() && peer.hello().site().equals(site)) {
+      if (peer.isInReach() && !peer.lags() && peer.hello().site().equals(site)) {
         return peer.address();
       }
     }
     return "";
+  }
+
+  boolean lendsTo(Peer peer) {
+    return loans.containsKey(peer);
   }
 
   boolean wasAsked() {

@@ -20,6 +20,9 @@ final class MountBarrier {
   /** Fewer servers wait for this many graces, after which convergence comes first. */
   private static final int GRACES_WITHOUT_QUORUM = 6;
 
+  /** Before that, one that is still not ready has left its site, and the rest may be a quorum. */
+  private static final int GRACES_TO_GET_READY = 4;
+
   private static final long NEVER = Long.MAX_VALUE / 2;
 
   private final LocalRun self;
@@ -40,9 +43,25 @@ final class MountBarrier {
     graceMillis = Math.max(LEAST_GRACE_MILLIS, tookMillis);
   }
 
+  /** For how long a server may keep a mate waiting that took so long to get ready. */
+  static long patienceMillis(long tookMillis, boolean lags) {
+    return Math.max(LEAST_GRACE_MILLIS, tookMillis) * (lags ? 1 : GRACES_TO_GET_READY);
+  }
+
+  private List<Peer> mates() {
+    return peers.all().stream().filter(peer -> peer.isLocal() && peer.isServing()).toList();
+  }
+
+  /** The mates that have kept this server waiting for over a grace. */
+  List<String> overdue() {
+    return mates().stream()
+        .filter(mate -> !site.isReady(mate) && self.now() - readyAt > graceMillis)
+        .map(Peer::address)
+        .toList();
+  }
+
   boolean isOpen() {
-    List<Peer> mates =
-        peers.all().stream().filter(peer -> peer.isLocal() && peer.isServing()).toList();
+    List<Peer> mates = mates();
     if (!self.isServing() || mates.stream().allMatch(site::isReady)) {
       return true;
     }

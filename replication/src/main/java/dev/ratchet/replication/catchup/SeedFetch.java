@@ -1,6 +1,7 @@
 package dev.ratchet.replication.catchup;
 
 import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.link.Fitness;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.port.Notice;
@@ -30,7 +31,11 @@ public final class SeedFetch {
   private @Nullable Peer source;
   private @Nullable String lackOfRoom;
   private long lackOfRoomUntil;
-  private boolean copying;
+
+  /** Present while the host copies. */
+  private @Nullable FetchPace pace;
+
+  private boolean holdsSlot;
   private boolean fromReverted;
   private long copyBeganAt;
   private long firstSeenAt = -1;
@@ -45,8 +50,14 @@ public final class SeedFetch {
   }
 
   void advance() {
-    if (source != null && !copying && !source.isInReach()) {
+    if (pace != null) {
+      pace.measure(self.host().seedIntake());
+    }
+    if (source != null && pace == null && !source.isInReach()) {
       giveUp(BUSY_MILLIS);
+    } else if (pace != null && pace.hangs()) {
+      // The slot also keeps the source from trimming its journal.
+      returnSlot();
     } else if (source != null) {
       // Keeps the link, which holds the slot, from being closed as idle.
       peers.reach(source.address());
@@ -56,6 +67,7 @@ public final class SeedFetch {
   void ask(Peer peer) {
     if (mayAsk(peer)) {
       source = peer;
+      holdsSlot = true;
       peer.send(new SeedAsk(true));
     } else {
       peer.inbound().postpone(notBefore.getOrDefault(peer.address(), 0L));
@@ -90,17 +102,18 @@ public final class SeedFetch {
   }
 
   private int rank(Peer peer) {
-    return (failed.contains(peer.address()) ? 0 : 4)
-        + (peer.isServing() ? 2 : 0)
-        + (peer.isLocal() ? 1 : 0);
+    return (failed.contains(peer.address()) ? 0 : 8)
+        + (peer.isServing() ? 4 : 0)
+        + (peer.isLocal() ? 2 : 0)
+        + (peer.lags() ? 0 : 1);
   }
 
   public void received(Peer peer, SeedReply reply) {
-    if (source == null || copying || !source.address().equals(peer.address())) {
+    if (source == null || pace != null || !source.address().equals(peer.address())) {
       return;
     }
     if (reply.granted()) {
-      copying = true;
+      pace = new FetchPace(self, peers);
       fromReverted = reply.reverted();
       copyBeganAt = self.now();
       self.note(Notice.RESEEDING, "copying the directory from " + peer.address());
@@ -136,18 +149,29 @@ public final class SeedFetch {
     return Math.max(FAILED_MILLIS, (FAILED_COPY_SHARE - 1) * (self.now() - copyBeganAt));
   }
 
-  private void giveUp(long pauseMillis) {
-    if (source != null) {
+  private void returnSlot() {
+    if (holdsSlot && source != null) {
+      holdsSlot = false;
       source.send(new SeedAsk(false));
+    }
+  }
+
+  Fitness.Fetch standing() {
+    return pace == null ? Fitness.Fetch.NONE : pace.standing();
+  }
+
+  private void giveUp(long pauseMillis) {
+    returnSlot();
+    if (source != null) {
       notBefore.put(source.address(), self.now() + pauseMillis);
     }
     source = null;
-    copying = false;
+    pace = null;
   }
 
   /** What is being copied, or why nothing can be, as sentences; or null. */
   @Nullable String activity() {
-    if (!copying || source == null) {
+    if (pace == null || source == null) {
       return self.now() < lackOfRoomUntil ? lackOfRoom : null;
     }
     return "Copying the directory from " + source.address() + ".";

@@ -80,6 +80,7 @@ final class SiteFetches {
 
   private boolean mayHelp(Peer peer) {
     return peer.isInReach()
+        && !peer.lags()
         && heard.getOrDefault(peer, Fetching.NOTHING).end() instanceof Position end
         && !declined.contains(end)
         && vector.position(end.run()) < end.usn();
@@ -89,6 +90,13 @@ final class SiteFetches {
   boolean areComingToClients() {
     return !heard.isEmpty()
         && heard.keySet().stream().anyMatch(peer -> peer.isServing() && mayHelp(peer));
+  }
+
+  /** Whether a serving mate has layers ready, and so may be waiting for this server. */
+  boolean isAnyWaiting() {
+    return heard.entrySet().stream()
+        .anyMatch(each ->
+            each.getKey().isServing() && each.getValue().end() != null && each.getValue().ready());
   }
 
   /** False while that mate is seeking, fetching or readying layers. */

@@ -44,7 +44,7 @@ public final class LocalRun {
   private SplittableRandom random;
   private Identity identity;
   private boolean distrusted;
-  private boolean starved;
+
   private boolean inDoubt;
   private long now;
   private long wakeAt;
@@ -237,15 +237,6 @@ public final class LocalRun {
   /** Whether this run has had the answers that a suspect needs, and so has forgotten no vote. */
   public boolean isVouched() {
     return lifecycle.isVouched();
-  }
-
-  /** Whether this server is kept from running far more than its mates are. */
-  public boolean isStarved() {
-    return starved;
-  }
-
-  public void setStarved(boolean isStarved) {
-    starved = isStarved;
   }
 
   /** Whether it has yet to rule out that another run served at this address while it was paused. */

@@ -81,6 +81,7 @@ public final class InboundReplication {
   private long floorUsn;
   private long backlog;
   private long retryAt;
+  private long movedAt;
   private long takenWeight;
   private long creditedWeight;
   private long headsTick;
@@ -201,6 +202,7 @@ public final class InboundReplication {
   private void enter(State next) {
     peer.wake();
     state = next;
+    movedAt = self.now();
     stream++;
     waiting.clear();
     arrivals.clear();
@@ -259,6 +261,7 @@ public final class InboundReplication {
 
   private Changes take() {
     arrivals.remove();
+    movedAt = self.now();
     Changes message = waiting.remove();
     takenWeight += message.weight();
     return message;
@@ -482,7 +485,15 @@ public final class InboundReplication {
   }
 
   public boolean isUnanswered() {
-    return state == State.ACTIVE && !answered;
+    return state == State.ACTIVE && !answered && !standsStill();
+  }
+
+  /** Whether the peer owes changes and sends only other things. Nothing then waits for it. */
+  public boolean standsStill() {
+    return state == State.ACTIVE
+        && (!answered || backlog > 0)
+        && waiting.isEmpty()
+        && peer.talkedMillisSince(movedAt) > self.timing().stuck();
   }
 
   /** Lets other peers be chosen as the source until that time. */
@@ -495,6 +506,6 @@ public final class InboundReplication {
   }
 
   public long backlog() {
-    return backlog;
+    return standsStill() ? 0 : backlog;
   }
 }

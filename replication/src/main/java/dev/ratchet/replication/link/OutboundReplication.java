@@ -7,7 +7,6 @@ import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Vector;
 import dev.ratchet.replication.log.Beat;
-import dev.ratchet.replication.log.LargeChanges;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Journal;
 import dev.ratchet.replication.record.HighestUsns;
@@ -78,8 +77,11 @@ public final class OutboundReplication {
   private long sentChanges;
   private long sentWeight;
   private long takenWeight;
-  private long movedAt;
-  private long heaviestWeight;
+
+  /** When the puller last finished a whole window, and its credit then. */
+  private long windowAt;
+
+  private long windowWeight;
   private long toldUsn;
   private long nextSendAt;
   private long quietUntil;
@@ -121,10 +123,10 @@ public final class OutboundReplication {
     toldUsn = cursor;
     sentChanges = 0;
     sentWeight = 0;
-    heaviestWeight = 0;
     takenWeight = 0;
     timedWeight = 0;
-    movedAt = self.now();
+    windowWeight = 0;
+    windowAt = self.now();
     raise(request.heads());
   }
 
@@ -146,7 +148,10 @@ public final class OutboundReplication {
         wanWindow.timed(self.now() - timedAt, timedInFlight);
       }
       takenWeight = ack.takenWeight();
-      movedAt = self.now();
+      if (takenWeight - windowWeight >= window()) {
+        windowWeight = takenWeight;
+        windowAt = self.now();
+      }
     }
   }
 
@@ -274,7 +279,7 @@ public final class OutboundReplication {
               note);
       peer.send(message);
       sentWeight += message.weight();
-      heaviestWeight = Math.max(heaviestWeight, message.weight());
+
       toldUsn = cursor;
       nextSendAt = remaining > 0 ? self.now() : Beat.after(self.now() + restMillis(pacing));
       quietUntil = Beat.after(self.now() + QUIET_MILLIS);
@@ -406,11 +411,9 @@ public final class OutboundReplication {
     return lastSentChangeUsn;
   }
 
-  /** How long credit has been overdue. A large message earns none until all of it has crossed. */
-  long stalledMillis() {
-    return sentWeight > takenWeight
-        ? self.now() - movedAt - LargeChanges.crossingMillis(heaviestWeight)
-        : 0;
+  /** A bulk stream that mostly waits for its puller takes nothing from the others. */
+  boolean usesSlot() {
+    return bulk && !(isWindowFull() && self.now() - windowAt > self.timing().stuck());
   }
 
   public boolean isActive() {

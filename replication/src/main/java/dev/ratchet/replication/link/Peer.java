@@ -35,6 +35,7 @@ public final class Peer {
   private long deferredUntil = Long.MAX_VALUE;
   private Pulse theirPulse;
   private Message.Stalls stalls = Message.Stalls.NONE;
+  private Message.Stalls myStalls = Message.Stalls.NONE;
   private @Nullable Pulse myPulse;
   private Duty theirWant = Duty.NONE;
   private Duty myWant = Duty.NONE;
@@ -52,6 +53,9 @@ public final class Peer {
   private long wholeMessageAt;
   private long sentAt;
   private long neededAt;
+  private long lateAt = Long.MIN_VALUE / 2;
+  private long lateSince;
+  private long trailsUntil = Long.MIN_VALUE;
   private OptionalLong roundTrip = OptionalLong.empty();
 
   /** Its index in {@link Peers#all}. */
@@ -175,7 +179,7 @@ public final class Peer {
       reportedDurable(pulse.durableUsn());
     } else if (message instanceof Message.Stalls told) {
       stalls = told;
-    } else if (!(message instanceof Message.TimeMessage)) {
+    } else if (!(message instanceof Message.TimeMessage || message instanceof Message.Echo)) {
       needed();
     }
   }
@@ -256,6 +260,11 @@ public final class Peer {
     return self.now() - heardAt;
   }
 
+  /** For how long after that uptime it has been sending other messages. */
+  long talkedMillisSince(long uptimeMillis) {
+    return wholeMessageAt - uptimeMillis;
+  }
+
   /** How long one message has been arriving, which holds up all that the peer has sent since. */
   public long arrivingMillis() {
     return heardAt - wholeMessageAt;
@@ -313,8 +322,45 @@ public final class Peer {
     return theirPulse.vouched();
   }
 
-  public Message.Stalls stalls() {
-    return stalls;
+  /**
+   * Whether it has fallen far behind, and so is to hold nothing for others: see {@link Fitness}.
+   */
+  public boolean lags() {
+    return stalls.lags();
+  }
+
+  /** Whether it can be given a role. */
+  public boolean isFit() {
+    return isServing() && !lags();
+  }
+
+  /** The site's gatherer has named it late. */
+  public void namedLate() {
+    boolean goesOn = (isServing() || lags()) && self.now() - lateAt <= self.timing().probation();
+    lateSince = goesOn ? lateSince : self.now();
+    lateAt = self.now();
+    if (lateAt - lateSince > self.patience().witness()) {
+      trailsUntil = lateAt + self.patience().laggard();
+    }
+  }
+
+  /**
+   * Whether it is unfit to be a witness. A mate is after seconds of being late, as one that lags
+   * always is. A new list is work for the whole site, which need not come while other roles move.
+   */
+  public boolean trails() {
+    return local ? self.now() < trailsUntil : lags();
+  }
+
+  int lostPercent() {
+    return stalls.percent();
+  }
+
+  void tell(Message.Stalls mine) {
+    if (!mine.equals(myStalls)) {
+      myStalls = mine;
+      send(mine);
+    }
   }
 
   public boolean isSuspect() {

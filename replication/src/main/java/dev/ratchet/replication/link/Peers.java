@@ -50,6 +50,7 @@ public final class Peers {
   private final AwakeClock clock;
   private final DiskPace diskPace;
   private final StorePace storePace;
+  private final Fitness fitness;
   private final ActivePeers active = new ActivePeers();
   private final Liveness liveness = new Liveness(this);
   private final Map<Long, Stranger> strangers = new LinkedHashMap<>();
@@ -75,6 +76,7 @@ public final class Peers {
     clock = new AwakeClock(self);
     diskPace = new DiskPace(self, log, clock);
     storePace = new StorePace(self, clock);
+    fitness = new Fitness(self, log.ledger(), this);
   }
 
   /** The link to an address, if there is one. If not, this dials it when a retry is due. */
@@ -154,6 +156,10 @@ public final class Peers {
 
   public Liveness liveness() {
     return liveness;
+  }
+
+  public Fitness fitness() {
+    return fitness;
   }
 
   public StorePace storePace() {
@@ -394,7 +400,12 @@ public final class Peers {
 
   /** What this server's pulse tells the others: it serves, and its disk has room and keeps up. */
   public boolean canBeLeanedOn() {
-    return self.takesChanges() && !diskPace.isSlow() && !storePace.isSlow();
+    return self.takesChanges() && !diskPace.isSlow() && !storePace.isSlow() && !fitness.isOutrun();
+  }
+
+  /** What its mates see as {@link Peer#isFit}. */
+  public boolean isFit() {
+    return canBeLeanedOn() && !fitness.lags();
   }
 
   /** Makes every peer active if the pulse has news, or its period has come round. */

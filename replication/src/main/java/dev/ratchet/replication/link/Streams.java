@@ -39,7 +39,7 @@ import java.util.List;
 /** Shares this server among its links: credit for what comes in, slots for what goes out. */
 public final class Streams {
   private static final long RETRY_MILLIS = 200;
-  private static final long STALL_MILLIS = 5000;
+
   private static final long BURST_MILLIS = 10;
   private static final int NEARBY_SUGGESTED = 3;
 
@@ -50,7 +50,7 @@ public final class Streams {
   private final Pacing pacing;
   private final Admission admission;
   private final ClockCheck clocks;
-  private final ProcessorPace processor;
+
   private int turn;
 
   /** The time up to which bulk streams have spent their byte budget. */
@@ -63,7 +63,7 @@ public final class Streams {
     this.peers = peers;
     this.pacing = pacing;
     admission = new Admission(self, log, applier, peers, pacing);
-    processor = new ProcessorPace(self, log.ledger(), peers);
+
     clocks = new ClockCheck(self, log.ledger(), peers);
   }
 
@@ -84,6 +84,7 @@ public final class Streams {
     peer.heard(message);
     switch (message) {
       case Hello _, Pulse _, Message.Stalls _, Message.WantBlocks _ -> {}
+      case Message.Echo echo -> peers.fitness().received(peer, echo);
       case TimeAsk ask -> clocks.received(peer, ask);
       case Message.ClusterTime time -> clocks.received(peer, time);
       case TimeReply reply -> clocks.received(peer, reply);
@@ -126,7 +127,7 @@ public final class Streams {
 
   private void start(Peer peer, Pull pull) {
     peer.outbound().start(pull);
-    if (pull.bulk() && slotsInUse() > self.tuning().bulkSlots()) {
+    if (pull.bulk() && !hasSlotFor(peer)) {
       peer.outbound().turnAway(RETRY_MILLIS);
       suggestSources(peer);
     }
@@ -137,9 +138,7 @@ public final class Streams {
     peer.holdSeedSlot(false);
     if (wanted) {
       boolean granted =
-          log.ledger().electorate().settled() != null
-              && log.mayStream()
-              && slotsInUse() < self.tuning().bulkSlots();
+          log.ledger().electorate().settled() != null && log.mayStream() && hasSlotFor(peer);
       peer.holdSeedSlot(granted);
       peer.send(new SeedReply(granted, self.identity().trust() == Trust.REVERTED));
       if (!granted) {
@@ -154,12 +153,15 @@ public final class Streams {
             log.ledger().roster().sample(peer.hello().site(), NEARBY_SUGGESTED, self.random())));
   }
 
-  private int slotsInUse() {
-    int used = 0;
-    for (Peer peer : peers.all()) {
-      used += peer.outbound().isBulk() || peer.holdsSeedSlot() ? 1 : 0;
-    }
-    return used;
+  /** A holder that lags keeps nobody out, and one without clients keeps out none that has them. */
+  private boolean hasSlotFor(Peer asker) {
+    long used =
+        peers.all().stream()
+            .filter(peer -> peer.outbound().usesSlot() || peer.holdsSeedSlot())
+            .filter(peer -> !peer.equals(asker) && peer.isInReach() && !peer.lags())
+            .filter(peer -> peer.isPastGate() || !asker.isPastGate())
+            .count();
+    return used < self.tuning().bulkSlots();
   }
 
   /** Journals waiting changes as far as credit allows, starting with a different link each turn. */
@@ -208,7 +210,7 @@ public final class Streams {
   /** Composes all that is due on every link. The journal is sealed by now. */
   public void pump() {
     clocks.advance();
-    processor.advance();
+    peers.fitness().advance();
     Pulse pulse = peers.nextPulse();
     for (Peer peer : peers.active()) {
       if (!self.isEmpty() && !peer.isEmpty()) {
@@ -227,8 +229,7 @@ public final class Streams {
   private void supply(OutboundReplication outbound) {
     if (!outbound.isBulk()) {
       outbound.pump(pacing);
-    } else if (outbound.stalledMillis() > STALL_MILLIS) {
-      outbound.turnAway(RETRY_MILLIS);
+
     } else if (self.reached((long) bulkSpentUntil)) {
       double millis = outbound.pump(pacing) * 1000.0 / self.tuning().bulkBytesPerSecond();
       bulkSpentUntil = Math.max(bulkSpentUntil, (double) (self.now() - BURST_MILLIS)) + millis;

@@ -35,7 +35,7 @@ public final class LargeChanges {
   private final Deque<Journaled> fresh = new ArrayDeque<>();
 
   /** How long the slowest line that is allowed for takes to carry so much. */
-  public static long crossingMillis(long weight) {
+  private static long crossingMillis(long weight) {
     return weight / SLOWEST_BYTES_A_MILLI;
   }
 

@@ -85,6 +85,9 @@ final class Candidacy {
     }
     if (tenure != null) {
       tenure.advance(self.now() < neededUntil);
+      if (self.now() < neededUntil) {
+        peers.fitness().needed();
+      }
     }
     if (sounding != null) {
       if (claimAt == Long.MAX_VALUE

@@ -73,6 +73,7 @@ public final class Owner {
   private final LocalRun self;
   private final Log log;
   private final Applier applier;
+  private final Peers peers;
   private final Candidacy candidacy;
   private final OwnedWrites writes;
   private final PlainWrites plainWrites;
@@ -80,6 +81,7 @@ public final class Owner {
   private final Forwarding forwarding;
   private @Nullable Consumer<Incoming> handler;
   private final Set<Incoming> unanswered = new LinkedHashSet<>();
+  private boolean yields;
   private long resignedUsn;
   private @Nullable Stamp oldestIntent;
   private long oldestIntentSince;
@@ -89,6 +91,7 @@ public final class Owner {
     this.self = self;
     this.log = log;
     this.applier = applier;
+    this.peers = peers;
     candidacy = new Candidacy(self, log, applier, peers);
     writes = new OwnedWrites(candidacy, new DeferredWrites(self, log, offSite));
     search = new OwnerSearch(self, log.ledger(), peers, candidacy);
@@ -147,7 +150,10 @@ public final class Owner {
 
   private void take(Incoming incoming) {
     unanswered.add(incoming);
-    if (handler != null && candidacy.tenure() instanceof Tenure tenure && tenure.mayWrite()) {
+    if (handler != null
+        && !yields
+        && candidacy.tenure() instanceof Tenure tenure
+        && tenure.mayWrite()) {
       Consumer<Incoming> taker = handler;
       plainWrites.await(caughtUp -> {
         if (caughtUp) {
@@ -164,13 +170,14 @@ public final class Owner {
   /** Comes after the sequencer, so that the voters hear of a write in the turn of its stamp. */
   public void advance(boolean maySave) {
     withdraw(it -> it.sender.isClosed());
-    candidacy.advance(handler != null && maySave);
-    if (handler == null && unanswered.isEmpty() && writes.isIdle()) {
+    yields = !peers.isFit() && search.hasFitVoter();
+    candidacy.advance(handler != null && maySave && !yields);
+    if ((handler == null || yields) && unanswered.isEmpty() && writes.isIdle()) {
       if (maySave && candidacy.tenure() != null) {
         candidacy.resign();
         resignedUsn = log.lastUsn();
       }
-      retired = applier.appliedUsn() >= resignedUsn && forwarding.isIdle();
+      retired = handler == null && applier.appliedUsn() >= resignedUsn && forwarding.isIdle();
     }
     if (!maySave || candidacy.tenure() == null) {
       plainWrites.release();

@@ -142,6 +142,15 @@ final class OwnerSearch {
             && !isInReach(holder.address()));
   }
 
+  /** Whether a voter is there to take over from a server that lags. */
+  boolean hasFitVoter() {
+    return ledger.roster().present(ledger.electorate().voters()).stream()
+        .anyMatch(voter ->
+            voter.equals(self.address())
+                ? peers.isFit()
+                : peers.find(voter) instanceof Peer peer && peer.isFit());
+  }
+
   private boolean canVote(String voter) {
     return voter.equals(self.address())
         ? self.isVouched()
@@ -189,7 +198,7 @@ final class OwnerSearch {
           peers.hasFailed(target.address)
               || self.now() - probe.since > self.timing().owner().dial();
       return late ? Readiness.UNABLE : Readiness.PENDING;
-    } else if (!peer.isServing()) {
+    } else if (!peer.isServing() || (peer.lags() && hasFitVoter())) {
       return Readiness.UNABLE;
     }
     boolean newLink = !peer.equals(probe.asked);

@@ -56,6 +56,9 @@ public interface Host {
    */
   void fetchSeed(String address, boolean betweenSites);
 
+  /** How that copy stands. */
+  Intake seedIntake();
+
   /** Syncs the staged disk, makes it the data directory atomically, and then acts as a restart. */
   void switchTo(Disk staged);
 

@@ -38,8 +38,8 @@ public interface Layers {
   /** Ends the one fetch that may be under way, and those of peers that wait for it. */
   void cancelFetch();
 
-  /** How much of that fetch has arrived. */
-  long fetchedBytes();
+  /** How that fetch stands. */
+  Intake intake();
 
   /** Deletes the fetched files that are not mounted. */
   void discardFetched();

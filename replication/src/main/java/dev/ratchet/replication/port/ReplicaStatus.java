@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param knowsTime whether it has the cluster's time, without which it takes no writes
  * @param waitingFor the servers that the gate waits for
  * @param nextStep what the gate is doing or needs, as a sentence; empty when serving
+ * @param warnings about the layout, and about servers that lag, as sentences
  * @param servers every server that has not departed, and any expired one that is named here
  * @param identityChanges the cluster's latest joins, reverts and clones, oldest first
  * @param format the one that the cluster uses
@@ -46,7 +47,7 @@ public record ReplicaStatus(
     List<String> waitingFor,
     String nextStep,
     List<LinkStatus> links,
-    List<String> layoutWarnings,
+    List<String> warnings,
     List<ServerEntry> servers,
     List<ServerEntry> identityChanges,
     int format,

@@ -87,7 +87,7 @@ final class Gathering {
     Mate best = me;
     // In a small site each server gathers for itself, which spares every write a hop.
     boolean small = mates.addresses().size() < Tempo.SMALL_SITE;
-    int fewest = small && peers.canBeLeanedOn() ? mates.unheard().size() : Integer.MAX_VALUE;
+    int fewest = small && peers.canBeLeanedOn() ? unheardBy(me) : Integer.MAX_VALUE;
     List<String> candidates = new ArrayList<>(lists.members());
     Collections.rotate(candidates, small ? 0 : -Math.min(FIRST_LEAF, candidates.size() - 1));
     for (String address : candidates) {
@@ -120,12 +120,17 @@ final class Gathering {
 
   private boolean isUsable(Mate member) {
     return member.equals(me)
-        ? peers.canBeLeanedOn() && !self.isStarved()
-        : mates.isPresent(member.address()) && !silentAt.containsKey(member) && !member.isStarved();
+        ? peers.isFit()
+        : mates.isPresent(member.address()) && !silentAt.containsKey(member) && !member.lags();
   }
 
+  /** A server that lags comes and goes, and must not move the role each time. */
   private int unheardBy(Mate member) {
-    return (member.equals(me) ? mates.unheard() : member.role.unheard()).size();
+    int unheard = 0;
+    for (String address : member.equals(me) ? mates.unheard() : member.role.unheard()) {
+      unheard += mates.at(address) instanceof Mate mate && mate.lags() ? 0 : 1;
+    }
+    return unheard;
   }
 
   private void tell(Mate mate) {

@@ -31,6 +31,7 @@ final class Latecomers {
   private final Timing timing;
   private final AwakeClock clock;
   private final Tempo tempo;
+  private final MemberLists lists;
   private final Map<RunId, Reporter> reporters;
 
   /**
@@ -53,6 +54,7 @@ final class Latecomers {
     this.timing = timing;
     this.clock = clock;
     this.tempo = tempo;
+    this.lists = lists;
     this.reporters = reporters;
     stragglers =
         new Stragglers(
@@ -95,7 +97,7 @@ final class Latecomers {
     late.addAll(stragglers.found());
     reporters.values().stream()
         .map(it -> it.mate)
-        .filter(Mate::isStarved)
+        .filter(mate -> mate.lags() && !isInEveryQuorum(mate))
         .map(Mate::run)
         .forEach(late::add);
     probe.heads.forEach((origin, usn) -> {
@@ -115,6 +117,10 @@ final class Latecomers {
       Late message = new Late(List.copyOf(late));
       reporters.values().forEach(reporter -> reporter.mate.send(message));
     }
+  }
+
+  private boolean isInEveryQuorum(Mate mate) {
+    return lists.members().size() < Tempo.SMALL_SITE && lists.members().contains(mate.address());
   }
 
   private void findStragglers(long lagMillis) {

@@ -70,8 +70,8 @@ final class Mate {
   }
 
   /** False for this run itself. */
-  boolean isStarved() {
-    return peer != null && peer.stalls().starved();
+  boolean lags() {
+    return peer != null && peer.lags();
   }
 
   boolean isClosed() {

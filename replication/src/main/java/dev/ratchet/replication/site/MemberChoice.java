@@ -36,11 +36,14 @@ final class MemberChoice {
    * clones are often discarded, so they never outnumber the others.
    */
   List<String> best() {
-    boolean urgent = !lists.hasQuorum(present()) && !mates.isPair(lists.members());
+    // A server that lags may itself be why it hears nothing, so it lets the others act first.
+    boolean urgent =
+        !lists.hasQuorum(present()) && !mates.isPair(lists.members()) && !peers.fitness().lags();
     List<ServerEntry> fit = new ArrayList<>();
     for (ServerEntry entry : roster.active()) {
       String address = entry.address();
       if (entry.site().equals(self.settings().site())
+          && (isMember(entry) || !staysOut(address))
           && (isPresent(address)
               || (isMember(entry) ? !isSilent(address, urgent) : isOnItsWayIn(address)))) {
         fit.add(entry);
@@ -53,6 +56,15 @@ final class MemberChoice {
     int places = others == 0 ? SMALL_LIST : Math.clamp(SMALL_LIST - others, 0, others);
     fit.removeAll(young.subList(Math.min(places, young.size()), young.size()));
     return fit.stream().map(ServerEntry::address).toList();
+  }
+
+  /** A server that lags does not join a list that works without it. */
+  private boolean staysOut(String address) {
+    boolean lags =
+        address.equals(self.address())
+            ? peers.fitness().lags()
+            : mates.at(address) instanceof Mate mate && mate.lags();
+    return lags && lists.settled() != null && lists.hasQuorum(present());
   }
 
   private boolean isMember(ServerEntry entry) {

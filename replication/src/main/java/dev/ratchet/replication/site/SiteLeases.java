@@ -90,6 +90,11 @@ final class SiteLeases {
       case Wanted wanted -> grantor.received(mate, wanted);
       case Late late -> {
         grantor.received(late);
+        for (Mate other : mates.linked()) {
+          if (late.runs().contains(other.run()) && other.peer() instanceof Peer peer) {
+            peer.namedLate();
+          }
+        }
         if (late.runs().contains(self.run())) {
           // Only a floor tells a server how far it is behind, and it may have no client to ask for
           // one.

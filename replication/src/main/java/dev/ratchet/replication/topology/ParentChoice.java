@@ -72,7 +72,8 @@ public final class ParentChoice {
   /** Whether the parent has gone, so that {@link #review} should not wait for its next turn. */
   public boolean lostParent() {
     Peer peer = parent == null ? null : peers.find(parent);
-    return parent != null && (peer == null || hasFrozen(peer));
+    return parent != null
+        && (peer == null || hasFrozen(peer) || (peer.lags() && mayFailOver(peer)));
   }
 
   private boolean hasFrozen(Peer peer) {
@@ -121,9 +122,7 @@ public final class ParentChoice {
         return;
       }
     }
-    if (present == null
-        || !present.isServing()
-        || (present.isLocal() && present.stalls().starved())) {
+    if (present == null || !present.isServing() || (present.isLocal() && present.lags())) {
       parent = null;
     }
   }
@@ -158,9 +157,8 @@ public final class ParentChoice {
   }
 
   private boolean isUsable(Peer peer) {
-    return peer.isServing()
+    return peer.isFit()
         && !hasFrozen(peer)
-        && !peer.stalls().starved()
         && peer.silentMillis() < self.timing().quiet()
         && peer.inbound().state() != InboundReplication.State.BROKEN;
   }

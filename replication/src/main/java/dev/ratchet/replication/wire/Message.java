@@ -70,10 +70,10 @@ public sealed interface Message {
   }
 
   /**
-   * The share of the last second for which the sender was kept from running, and whether that is
-   * far more than its mates were. It needs format 4, and keeps no link open.
+   * The share of the last second that the sender lost to its processor or its network, and whether
+   * it has fallen far behind its peers in that or in a transfer. It keeps no link open.
    */
-  record Stalls(int percent, boolean starved) implements Message {
+  record Stalls(int percent, boolean lags) implements Message {
     public static final Stalls NONE = new Stalls(0, false);
 
     @Override
@@ -81,6 +81,9 @@ public sealed interface Message {
       return true;
     }
   }
+
+  /** Is sent back at once. It needs format 6, and keeps no link open. */
+  record Echo(boolean returns) implements Message {}
 
   /** What keeps the cluster's time. It keeps no link open. */
   sealed interface TimeMessage extends Message {}

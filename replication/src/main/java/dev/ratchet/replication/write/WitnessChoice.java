@@ -57,8 +57,12 @@ final class WitnessChoice {
     // One from each way round the ring, and then any others.
     for (int pass = 0; pass < 2 * WITNESSES && chosen.size() < WITNESSES; pass++) {
       for (String address :
-          pass == 0 ? preferred : pass == 1 ? preferred.reversed() : others(healthy)) {
+          pass == 0
+              ? preferred
+              : pass == 1 ? preferred.reversed() : others(healthy, chosen.isEmpty())) {
         if (chosen.contains(address)
+            || (pass < WITNESSES
+                && (trails(address) || (isQuiet(address) && !healthy.contains(address))))
             || barred.contains(address)
             || address.equals(self.address())
             || ledger.roster().isDeclaredGone(address)) {
@@ -89,15 +93,33 @@ final class WitnessChoice {
     return chosen;
   }
 
-  private Set<String> others(Collection<String> healthy) {
-    Set<String> others = new LinkedHashSet<>(lessWanted);
+  private boolean isQuiet(String address) {
+    return peers.find(address) instanceof Peer peer && peer.quietMillis() >= self.timing().rescue();
+  }
+
+  private boolean trails(String address) {
+    return peers.find(address) instanceof Peer peer && peer.trails();
+  }
+
+  /**
+   * The quicker witness sets the pace, so the second had better trail than be a young clone or
+   * share this server's room. Any mate comes before a server beyond the WAN.
+   */
+  private List<String> others(Collection<String> healthy, boolean first) {
+    Set<String> mates = new LinkedHashSet<>(first ? trailingLast(lessWanted) : preferred);
+    mates.addAll(first ? preferred : trailingLast(lessWanted));
+    Set<String> others = new LinkedHashSet<>();
     others.addAll(nearSites(healthy));
     others.addAll(healthy);
     others.addAll(ledger.electorate().voters());
     for (Peer peer : peers.all()) {
       others.add(peer.address());
     }
-    return others;
+    return Stream.concat(mates.stream(), trailingLast(others).stream()).toList();
+  }
+
+  private List<String> trailingLast(Collection<String> addresses) {
+    return addresses.stream().sorted(Comparator.comparing(this::trails)).toList();
   }
 
   /**

@@ -107,7 +107,7 @@ class TopologyHistoriesTest {
     story.seconds(30);
 
     assertThat(wanLinks(story)).isEqualTo("0-3 1-2 2-3");
-    assertThat(story.status("J").layoutWarnings()).isEmpty();
+    assertThat(story.status("J").warnings()).isEmpty();
 
     story.cluster.isolate(story.cluster.site("site2"));
     assertThat(story.attempt("B").outcome()).isEqualTo(Outcome.SAVED_ALONE);
@@ -147,7 +147,7 @@ class TopologyHistoriesTest {
     place(story, "F", "", "", "*=never, nowhere=5");
 
     assertThat(story.attempt("F").outcome()).isEqualTo(Outcome.SAVED);
-    assertThat(String.join(" ", story.status("F").layoutWarnings()))
+    assertThat(String.join(" ", story.status("F").warnings()))
         .contains("names nowhere", "forbidden link from site1 to site0 is in use");
   }
 
@@ -179,7 +179,7 @@ class TopologyHistoriesTest {
     place(story, "F", "", "array", "");
 
     assertThat(story.timeToSave("E")).isBetween(40 * MILLISECOND, SECOND);
-    assertThat(story.status("E").layoutWarnings())
+    assertThat(story.status("E").warnings())
         .singleElement()
         .asString()
         .startsWith("All sites share storage");
@@ -197,7 +197,7 @@ class TopologyHistoriesTest {
       assertThat(story.voters("A").replaceAll("[^" + room + "]", "")).hasSizeBetween(1, 2);
       for (String server : room.chars().mapToObj(Character::toString).toList()) {
         assertThat(story.witnesses(server)).matches("[^" + room + "]{2}");
-        assertThat(story.status(server).layoutWarnings()).isEmpty();
+        assertThat(story.status(server).warnings()).isEmpty();
       }
     }
     List.of("A", "B", "C").forEach(server -> story.server(server).losePower());
@@ -209,11 +209,11 @@ class TopologyHistoriesTest {
   void aRoomWhoseLossWouldStopItsSiteIsNamed() {
     Story story = Story.of(3);
     place(story, "A", "cellar", "", "");
-    assertThat(story.status("A").layoutWarnings()).isEmpty();
+    assertThat(story.status("A").warnings()).isEmpty();
 
     place(story, "B", "cellar", "", "");
 
-    assertThat(story.status("A").layoutWarnings())
+    assertThat(story.status("A").warnings())
         .singleElement()
         .asString()
         .startsWith("Losing the room cellar would stop the site site0");

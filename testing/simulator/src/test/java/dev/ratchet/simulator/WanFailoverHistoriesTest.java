@@ -50,6 +50,7 @@ class WanFailoverHistoriesTest {
     for (int look = 0; look < 600; look++) {
       story.seconds(0.1);
       SitesStayLinked.require(story.cluster.site("site1"));
+      SitesStayLinked.require(List.of(story.server("J")));
     }
     story.save("B");
     story.settle();

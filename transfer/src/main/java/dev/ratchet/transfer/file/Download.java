@@ -2,6 +2,7 @@ package dev.ratchet.transfer.file;
 
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.peer.FileLink;
+import dev.ratchet.replication.port.Intake;
 import dev.ratchet.transfer.storage.StagingRoom;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,6 +50,7 @@ public final class Download implements FileLink.End {
   private final Recipient recipient;
   private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
   private long unsyncedBytes;
+  private volatile boolean awaitsSource;
 
   public Download(
       List<GrowingFile> files, boolean betweenSites, StagingRoom room, Recipient recipient) {
@@ -71,8 +73,8 @@ public final class Download implements FileLink.End {
   }
 
   /** Any thread. */
-  public long bytes() {
-    return files.stream().mapToLong(GrowingFile::written).sum();
+  public Intake intake() {
+    return new Intake(files.stream().mapToLong(GrowingFile::written).sum(), awaitsSource);
   }
 
   /** Any thread. Ends the uploads that wait for these files. */
@@ -115,7 +117,9 @@ public final class Download implements FileLink.End {
       }
     }
     room.require(lacking);
+    awaitsSource = true;
     link.send(new FileRequest(betweenSites, wanted).encode());
+    awaitsSource = false;
   }
 
   private void receiveAll(FileLink link, Executor syncer) throws IOException, InterruptedException {
@@ -127,6 +131,7 @@ public final class Download implements FileLink.End {
         sync(file, syncer);
       }
     } finally {
+      awaitsSource = false;
       // A closed syncer would refuse the queued syncs, which would pass for a failure of the disk.
       synced.exceptionally(_ -> null).join();
     }
@@ -143,7 +148,9 @@ public final class Download implements FileLink.End {
         FileChannel.open(file.path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       out.position(file.written());
       while (file.written() < file.bytes) {
+        awaitsSource = true;
         link.receivePiece(bytes -> {
+          awaitsSource = false;
           if (bytes.remaining() > file.bytes - file.written()) {
             throw new IOException(file.name + " is longer than its source said");
           }

@@ -8,6 +8,7 @@ import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.replication.ReplicaEvent;
+import dev.ratchet.replication.port.Intake;
 import dev.ratchet.replication.port.Layers;
 import dev.ratchet.replication.record.LayerOffer;
 import dev.ratchet.replication.record.LayerRef;
@@ -211,8 +212,8 @@ public final class LayerTransfer implements Layers, AutoCloseable {
   }
 
   @Override
-  public long fetchedBytes() {
-    return download == null ? 0 : download.bytes();
+  public Intake intake() {
+    return download == null ? Intake.NONE : download.intake();
   }
 
   @Override

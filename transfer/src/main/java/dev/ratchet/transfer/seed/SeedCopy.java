@@ -2,6 +2,7 @@ package dev.ratchet.transfer.seed;
 
 import dev.ratchet.peer.FileLink;
 import dev.ratchet.platform.PageCache;
+import dev.ratchet.replication.port.Intake;
 import dev.ratchet.transfer.file.Download;
 import dev.ratchet.transfer.file.GrowingFile;
 import dev.ratchet.transfer.storage.StagingRoom;
@@ -54,6 +55,7 @@ public final class SeedCopy implements FileLink.End {
   @Override
   public void use(FileLink link) throws IOException, InterruptedException {
     Manifest manifest = Manifest.read(link.receive());
+    totalBytes = manifest.bytes();
     for (Manifest.Item item : manifest.items()) {
       expect(item);
     }
@@ -64,7 +66,7 @@ public final class SeedCopy implements FileLink.End {
             .sorted(Comparator.comparing(file -> file.path.toFile().length() == file.bytes))
             .toList();
     Download begun = new Download(files, betweenSites, room, new Arrivals());
-    totalBytes = manifest.bytes();
+
     download = begun;
     begun.use(link);
     for (Map.Entry<GrowingFile, Path> each : places.entrySet()) {
@@ -89,8 +91,8 @@ public final class SeedCopy implements FileLink.End {
   }
 
   /** Any thread. */
-  long copiedBytes() {
-    return download instanceof Download begun ? begun.bytes() : 0;
+  Intake intake() {
+    return download instanceof Download begun ? begun.intake() : new Intake(0, totalBytes == 0);
   }
 
   /** Any thread. */

@@ -11,6 +11,7 @@ import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.ReplicaEvent;
+import dev.ratchet.replication.port.Intake;
 import dev.ratchet.store.StoreCheck;
 import dev.ratchet.transfer.storage.StagingRoom;
 import dev.ratchet.transfer.storage.Verification;
@@ -127,8 +128,8 @@ public final class Seeding implements JournalListener {
     }
   }
 
-  public long copiedBytes() {
-    return latest instanceof SeedCopy copy ? copy.copiedBytes() : 0;
+  public Intake intake() {
+    return latest instanceof SeedCopy copy ? copy.intake() : Intake.NONE;
   }
 
   public long totalBytes() {

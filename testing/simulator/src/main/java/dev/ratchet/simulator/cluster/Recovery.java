@@ -41,6 +41,7 @@ final class Recovery {
     cluster.heal();
     for (Machine machine : living) {
       machine.setRoom(Room.PLENTY);
+      machine.cure();
       machine.resume();
       machine.start();
     }

@@ -9,6 +9,8 @@ import dev.ratchet.replication.port.Settings;
 import dev.ratchet.replication.record.Placement;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class Machine {
   /** The wall clock at simulated time 0: the start of 2027. */
   public static final long EPOCH_MILLIS = 1_798_761_600_000L;
+
+  /** The period over which a host shares out its processors. */
+  private static final long QUOTA_PERIOD = 100 * MILLISECOND;
 
   final World world;
   final int index;
@@ -29,6 +34,8 @@ public final class Machine {
   int failingFetches;
   long extraSyncMicros;
   long microsPerEvent;
+  long microsPerStoredFile;
+  int lossPercent;
   boolean flushes = true;
   boolean dropsOldLayers;
 
@@ -52,6 +59,8 @@ public final class Machine {
   private long uptimeHiddenAt = -1;
   private long hiddenPauseEndedAt = Long.MIN_VALUE / 2;
   private boolean dead;
+  private final Set<Hang> hangs = EnumSet.noneOf(Hang.class);
+  private int processorPercent = 100;
 
   /** A machine that is switched off. */
   public Machine(World world, Settings settings, DiskImage disk) {
@@ -336,6 +345,47 @@ public final class Machine {
     microsPerEvent = micros;
   }
 
+  /** Its disk hangs in those places, until it is cured. */
+  public void hang(Hang... places) {
+    world.tell(this, "has a disk that hangs in " + List.of(places));
+    hangs.addAll(List.of(places));
+  }
+
+  boolean hangsIn(Hang place) {
+    return hangs.contains(place);
+  }
+
+  /** Its disk takes that long to store each file that it fetches. */
+  public void slowFetches(long micros) {
+    microsPerStoredFile = micros;
+  }
+
+  /** It runs for only that share of each tenth of a second, as under a host's quota. */
+  public void starve(int percent) {
+    world.tell(this, "runs for " + percent + "% of the time");
+    processorPercent = percent;
+  }
+
+  /** When it may next run. */
+  long nextSliceAt() {
+    long into = now() % QUOTA_PERIOD;
+    return 100 * into < processorPercent * QUOTA_PERIOD ? now() : now() - into + QUOTA_PERIOD;
+  }
+
+  /** That share of the packets to and from it is lost. */
+  public void losePackets(int percent) {
+    world.tell(this, "loses " + percent + "% of its packets");
+    lossPercent = percent;
+  }
+
+  /** Ends its hangs, slow fetches, starvation and loss of packets. */
+  public void cure() {
+    hangs.clear();
+    microsPerStoredFile = 0;
+    processorPercent = 100;
+    lossPercent = 0;
+  }
+
   /** Limits the store to that many changes a second. */
   public void setApplyRate(long perSecond) {
     microsPerApplied = Scheduler.SECOND / perSecond;
@@ -465,7 +515,13 @@ public final class Machine {
   }
 
   public boolean isSound() {
-    return serving() && !paused && room == Room.PLENTY && extraSyncMicros == 0;
+    return serving()
+        && !paused
+        && room == Room.PLENTY
+        && extraSyncMicros == 0
+        && hangs.isEmpty()
+        && processorPercent == 100
+        && lossPercent == 0;
   }
 
   /** It takes effect at the next start. */

@@ -1,5 +1,6 @@
 package dev.ratchet.simulator.world;
 
+import dev.ratchet.replication.port.Intake;
 import dev.ratchet.replication.port.Settings;
 import java.util.List;
 
@@ -23,6 +24,8 @@ public final class MemorySnapshot {
       long token,
       Room room,
       long entropy,
+      Intake layers,
+      Intake seed,
       List<Input> inputs) {}
 
   MemorySnapshot(Settings settings, DiskImage bootImage, List<Step> steps, int reads) {

@@ -8,6 +8,7 @@ import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Host;
+import dev.ratchet.replication.port.Intake;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Ports;
 import dev.ratchet.replication.port.Settings;
@@ -30,6 +31,11 @@ final class ReplicaProcess implements Host {
   final SimStore store;
   final Sockets sockets = new Sockets(this);
 
+  /** How its transfers stand. A step sees them as they stood when it began. */
+  Intake layerIntake = Intake.NONE;
+
+  Intake seedIntake = Intake.NONE;
+
   private final World world;
   private final Scheduler scheduler;
   private final Settings settings;
@@ -48,6 +54,7 @@ final class ReplicaProcess implements Host {
   /** Syncs and applies under way, which a resumed process starts again. */
   private final List<Input> underWay = new ArrayList<>();
 
+  private final List<Input> dueSyncs = new ArrayList<>();
   private long syncsDoneAt;
   private long appliesDoneAt;
   private long wakeAt = Long.MAX_VALUE;
@@ -132,6 +139,7 @@ final class ReplicaProcess implements Host {
     if (ended || machine.paused()) {
       return;
     }
+    busyUntil = Math.max(busyUntil, machine.nextSliceAt());
     if (scheduler.now() < busyUntil) {
       wakeAt = busyUntil;
       setAlarm(busyUntil);
@@ -178,8 +186,25 @@ final class ReplicaProcess implements Host {
       long doneAt =
           scheduler.now() + world.vary(world.conditions.syncDelay()) + machine.extraSyncMicros;
       syncsDoneAt = Math.max(syncsDoneAt, doneAt);
-      postAt(syncsDoneAt, done);
+      scheduler.at(syncsDoneAt, () -> finishSync(done));
     }
+  }
+
+  private void finishSync(Input.Synced done) {
+    dueSyncs.add(done);
+    if (dueSyncs.size() == 1) {
+      releaseSyncs();
+    }
+  }
+
+  private void releaseSyncs() {
+    if (machine.hangsIn(Hang.JOURNAL) && !ended) {
+      scheduler.after(Hang.LOOK, this::releaseSyncs);
+      return;
+    }
+    List<Input> due = List.copyOf(dueSyncs);
+    dueSyncs.clear();
+    due.forEach(this::post);
   }
 
   void startApply(Input.Applied done, int changes) {
@@ -216,6 +241,10 @@ final class ReplicaProcess implements Host {
 
   boolean replaying() {
     return replaying;
+  }
+
+  Intake layerIntakeOfStep() {
+    return step.layers();
   }
 
   Room room() {
@@ -298,6 +327,11 @@ final class ReplicaProcess implements Host {
   }
 
   @Override
+  public Intake seedIntake() {
+    return step.seed();
+  }
+
+  @Override
   public void switchTo(Disk staged) {
     SimDisk next = (SimDisk) staged;
     next.finishSync(next.image.batches.size());
@@ -326,6 +360,8 @@ final class ReplicaProcess implements Host {
         machine.token(),
         machine.room(),
         machine.entropy(),
+        layerIntake,
+        seedIntake,
         inputs);
   }
 

@@ -4,6 +4,7 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 
 import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.RunId;
+import dev.ratchet.replication.port.Intake;
 import dev.ratchet.replication.port.Layers;
 import dev.ratchet.replication.record.LayerOffer;
 import dev.ratchet.replication.record.LayerRef;
@@ -45,7 +46,7 @@ final class SimLayers implements Layers {
 
   @Override
   public void seal(long ticket, ToLongFunction<RunId> heads) {
-    if (process.replaying()) {
+    if (process.replaying() || process.machine.hangsIn(Hang.SEAL)) {
       return;
     }
     boolean erratic = world.conditions.erratic();
@@ -95,6 +96,7 @@ final class SimLayers implements Layers {
               ticket,
               world.machineAt(address) instanceof Machine source ? source.running() : null,
               files);
+      report(fetch, true);
       if (connectedAt == 0) {
         dial(address);
       }
@@ -107,26 +109,49 @@ final class SimLayers implements Layers {
     LayerRef file =
         going.files.stream().filter(each -> !image.fetched.contains(each)).findFirst().orElse(null);
     ReplicaProcess source = going.source;
+    boolean hangs = process.machine.hangsIn(file == null ? Hang.FETCH_SYNC : Hang.FETCH_WRITE);
+    report(going, file != null && !hangs);
     if (process.machine.room() != Room.PLENTY) {
       finish(going, new Failure("the disk is full", true));
+    } else if (hangs) {
+      after(Hang.LOOK, going, this::fetchNext);
     } else if (file == null) {
       process.post(new Input.LayersArrived(going.ticket));
       after(
           world.vary(world.conditions.applyDelay()) + process.machine.readyingDelay,
           going,
-          _ -> finish(going, null));
+          this::ready);
     } else if (source == null || !world.wires.reaches(process, source)) {
       finish(going, new Failure("the connection closed", false));
+    } else if (source.machine.hangsIn(Hang.UPLOAD)) {
+      after(Hang.LOOK, going, this::fetchNext);
     } else if (source.store.layers().has(file)) {
       long micros =
           world.wires.fileDelay(
               source.machine, process.machine, file.bytes(), file.equals(going.files.getFirst()));
-      after(micros, going, _ -> arrive(going, source, file));
+      after(micros, going, _ -> store(going, source, file));
     } else if (source.store.layers().fetch instanceof Fetch upstream
         && upstream.files.contains(file)) {
       after(MILLISECOND, going, this::fetchNext);
     } else {
       finish(going, new Failure("the source lacks a layer", false));
+    }
+  }
+
+  private void ready(Fetch going) {
+    if (process.machine.hangsIn(Hang.READYING)) {
+      after(Hang.LOOK, going, this::ready);
+    } else {
+      finish(going, null);
+    }
+  }
+
+  private void store(Fetch going, ReplicaProcess source, LayerRef file) {
+    if (process.machine.microsPerStoredFile == 0) {
+      arrive(going, source, file);
+    } else {
+      report(going, false);
+      after(process.machine.microsPerStoredFile, going, _ -> arrive(going, source, file));
     }
   }
 
@@ -169,13 +194,18 @@ final class SimLayers implements Layers {
   public void cancelFetch() {
     connectedAt = 0;
     fetch = null;
+    process.layerIntake = Intake.NONE;
   }
 
   @Override
-  public long fetchedBytes() {
-    return fetch == null
-        ? 0
-        : fetch.files.stream().filter(image.fetched::contains).mapToLong(LayerRef::bytes).sum();
+  public Intake intake() {
+    return process.layerIntakeOfStep();
+  }
+
+  private void report(Fetch going, boolean awaitsSource) {
+    long bytes =
+        going.files.stream().filter(image.fetched::contains).mapToLong(LayerRef::bytes).sum();
+    process.layerIntake = new Intake(bytes, awaitsSource);
   }
 
   /** A real store keeps the files of a mount until that is durable. */

@@ -6,6 +6,7 @@ import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Format;
+import dev.ratchet.replication.port.Intake;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.replication.wire.MessageCodec;
 import java.util.ArrayDeque;
@@ -21,12 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The network, as TCP presents it: a connection delivers in order, or stalls, or breaks. Packet
- * loss shows as a long delay or a reset.
+ * loss shows as the wait for a packet to be sent again, a long delay or a reset.
  */
 public final class Wires {
   private static final long DIAL_TIMEOUT = 3 * SECOND;
   private static final long DIAL_RETRY = SECOND / 2;
   private static final long HOLD = 100 * MILLISECOND;
+  private static final long FIRST_RESEND = 200 * MILLISECOND;
+  private static final long LONGEST_RESEND = 3200 * MILLISECOND;
   private static final int MAX_MACHINES = 2048;
   private static final Pattern LONG_ID = Pattern.compile("\\b([0-9a-f]{6})[0-9a-f-]{26,30}\\b");
 
@@ -229,6 +232,7 @@ public final class Wires {
     Machine source = world.machineAt(address);
     ReplicaProcess sender = source == null ? null : source.running();
     long time = world.vary(20 * MILLISECOND);
+    receiver.seedIntake = new Intake(0, true);
     world.scheduler.after(
         time,
         () -> {
@@ -236,11 +240,23 @@ public final class Wires {
           world.scheduler.after(
               time,
               () ->
-                  receiver.post(
+                  storeSeed(
+                      receiver,
                       checkpoint != null && reaches(receiver, sender)
                           ? new Input.SeedFetched(checkpoint)
                           : new Input.SeedFailed("the connection closed")));
         });
+  }
+
+  private void storeSeed(ReplicaProcess receiver, Input outcome) {
+    if (!receiver.ended()
+        && (receiver.machine.hangsIn(Hang.FETCH_WRITE)
+            || receiver.machine.hangsIn(Hang.FETCH_SYNC))) {
+      receiver.seedIntake = Intake.NONE;
+      world.scheduler.after(Hang.LOOK, () -> storeSeed(receiver, outcome));
+    } else {
+      receiver.post(outcome);
+    }
   }
 
   /** The time for a file, on a connection of its own. The first of a fetch includes the request. */
@@ -249,7 +265,9 @@ public final class Wires {
         Math.max(fileMicrosAKilobyte, from.site().equals(to.site()) ? 0 : wanMicrosAKilobyte);
     return (first ? 2 * delay(from, to) : 0)
         + world.vary(world.conditions.lanDelay())
-        + microsAKilobyte * bytes / 1000;
+        + microsAKilobyte * bytes / 1000
+        // Each loss among packets of a kilobyte costs a small part of a resend's wait.
+        + bytes / 1000 * Math.max(from.lossPercent, to.lossPercent) / 100 * FIRST_RESEND / 10;
   }
 
   /** As long as a link takes to open at the end that dials. */
@@ -407,8 +425,21 @@ public final class Wires {
   private long delay(Machine from, Machine to) {
     Conditions conditions = world.conditions;
     boolean local = from.site().equals(to.site());
-    long delay = world.vary(local ? conditions.lanDelay() : wanDelay(from, to));
+    long delay =
+        world.vary(local ? conditions.lanDelay() : wanDelay(from, to)) + resendDelay(from, to);
     splits.delayed(pair(from, to), delay);
+    return delay;
+  }
+
+  /** TCP doubles its wait each time that the same packet is lost. */
+  private long resendDelay(Machine from, Machine to) {
+    int percent = Math.max(from.lossPercent, to.lossPercent);
+    long delay = 0;
+    for (long wait = FIRST_RESEND;
+        percent > 0 && wait <= LONGEST_RESEND && world.random.nextInt(100) < percent;
+        wait *= 2) {
+      delay += wait;
+    }
     return delay;
   }
 

@@ -1,0 +1,33 @@
+package dev.ratchet.replication.link;
+
+/**
+ * The rule by which a server is found to lag: it falls far behind its peers for three periods in a
+ * row. It keeps up again after ten good ones, since it may do better only for having shed its load.
+ */
+public final class Lag {
+  public static final long PERIOD_MILLIS = 1000;
+
+  private static final int FACTOR = 4;
+  private static final int PERIODS_TO_LEAVE = 3;
+  private static final int PERIODS_TO_RETURN = 10;
+
+  private boolean lags;
+  private int contraryPeriods;
+
+  /** Whether one amount is so much less than another that chance does not explain it. */
+  public static boolean isFarBelow(long amount, long other) {
+    return FACTOR * amount < other;
+  }
+
+  public void endPeriod(boolean farBehind) {
+    contraryPeriods = farBehind == lags ? 0 : contraryPeriods + 1;
+    if (contraryPeriods == (lags ? PERIODS_TO_RETURN : PERIODS_TO_LEAVE)) {
+      contraryPeriods = 0;
+      lags = farBehind;
+    }
+  }
+
+  public boolean lags() {
+    return lags;
+  }
+}
