@@ -8,6 +8,6 @@
 
 **Fix.** A server that shares the secret but no format counts as serving.
 
-**What is left.** Such servers that are started after the restore still serve, as `servers-of-an-older-release-serve-on-after-a-whole-restore` shows. Only a `Hello` of format 3 would close them, and this release has no code for that format. Keeping the restored server closed while it meets them would not stop them, and they know of no request that closes them for good.
+**What is left.** Such servers that are started after the restore still serve. No running server older than the last release is supported, so its script is gone. Only a `Hello` of format 3 would close them, and this release has no code for that format. Keeping the restored server closed while it meets them would not stop them, and they know of no request that closes them for good.
 
 **Test.** `ServingPeersTest`.

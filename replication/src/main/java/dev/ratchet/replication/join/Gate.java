@@ -414,10 +414,10 @@ public final class Gate {
           + String.join(", ", silent)
           + ", which it does not reach.";
     }
-    if (!silent.isEmpty() && GateRule.mayHaveOlderMates(log.ledger(), self.settings().site())) {
+    if (!silent.isEmpty() && GateRule.mayHaveOlderServers(log.ledger())) {
       return "Waiting for "
           + String.join(", ", silent)
-          + ". The servers of a site are upgraded together, so upgrade and start the rest of this site, or declare gone any that will never return.";
+          + ". This disk is from before 0.7.0, so the whole cluster is upgraded at once. Upgrade and start them, or declare gone any that will never return.";
     }
     if (!silent.isEmpty()) {
       return "Waiting for "

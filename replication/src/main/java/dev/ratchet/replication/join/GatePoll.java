@@ -129,7 +129,7 @@ final class GatePoll {
       case FRESHNESS -> {}
     }
     if (need == Need.SUSPECT || need == Need.PLAIN_START) {
-      rule.requireUpgradedSite();
+      rule.requireUpgradedCluster();
     }
     boolean met = rule.isMet() && !answers.isEmpty();
     missing.addAll(rule.missing());

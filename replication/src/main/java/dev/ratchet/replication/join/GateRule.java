@@ -93,14 +93,14 @@ final class GateRule {
    * A server older than 0.7.0 could not read the format that an old disk rises to. None can link
    * here, so an answer shows that a server is upgraded.
    */
-  void requireUpgradedSite() {
+  void requireUpgradedCluster() {
     // Safety rule: site-upgrades-whole.
-    if (mayHaveOlderMates(ledger, site)) {
+    if (mayHaveOlderServers(ledger)) {
       requireAll(others(_ -> true));
     }
   }
 
-  static boolean mayHaveOlderMates(Ledger ledger, String site) {
+  static boolean mayHaveOlderServers(Ledger ledger) {
     return ledger.format() < Format.OLDEST_SPOKEN;
   }
 

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.join;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.identity.WholeRestore;
 import dev.ratchet.replication.ledger.Claims;
@@ -10,6 +9,7 @@ import dev.ratchet.replication.link.Membership;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.offsite.OffSite;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.quorum.FormatUpgrade;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.Control.Departure;
 import dev.ratchet.replication.record.Epochs;
@@ -109,13 +109,11 @@ public final class OperatorOrders {
           "Two restores were serving. Name a server of the one to keep, with --server.");
     }
     if (self.beginEvent()) {
-      if (rival != 0 && log.ledger().format() >= Format.FOURTH) {
-        naming.nameForOperator();
-        log.originate(0, new Control.RuledOut(rival));
+      if (rival != 0) {
+        ruleOut(rival);
       }
-      if (membership.restoreMet() != 0 && log.ledger().format() >= Format.FIFTH) {
-        naming.nameForOperator();
-        log.originate(0, new Control.RuledOut(Epochs.givenUp(membership.restoreMet())));
+      if (membership.restoreMet() != 0) {
+        ruleOut(Epochs.givenUp(membership.restoreMet()));
       }
       boolean acceptsLoss = gate.acceptLoss();
       if (!self.isEmpty()) {
@@ -128,6 +126,13 @@ public final class OperatorOrders {
               ? "an operator gave up what only reverted servers held"
               : "an operator told this server to forget why it was closed");
     }
+  }
+
+  private void ruleOut(long epoch) {
+    naming.nameForOperator();
+    // The summary of an older format has no room for it.
+    FormatUpgrade.raiseOldDisk(self, log);
+    log.originate(0, new Control.RuledOut(epoch));
   }
 
   /** The old disks may have opened by themselves, and then only the note shows another history. */

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.link;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Roster;
@@ -215,7 +214,7 @@ public final class Membership {
       if (!self.identity().suspect() || (news && self.isOpen())) {
         self.suspect("an operator declared it gone");
       }
-    } else if (ledger.format() >= Format.FIFTH && !roster.isDeclaredGone(self.address())) {
+    } else if (!roster.isDeclaredGone(self.address())) {
       peer.send(new Readmitted(self.address(), roster.version(self.address())));
     }
   }
