@@ -1,5 +1,6 @@
 package dev.ratchet.reference.model;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 
@@ -50,6 +51,9 @@ public enum Attribute {
     /** The clear text. */
     PASSWORD
   }
+
+  /** An entry that either holds has one membership, with one end. */
+  static final List<Attribute> MEMBERS = List.of(MEMBER, UNIQUE_MEMBER);
 
   public final String ldapName;
   public final Merging merging;

@@ -1,5 +1,6 @@
 package dev.ratchet.reference.model;
 
+import java.util.function.Predicate;
 import dev.ratchet.reference.model.Attribute.Merging;
 import dev.ratchet.reference.model.Fact.End;
 import dev.ratchet.reference.model.Fact.EndsCleared;
@@ -32,14 +33,20 @@ final class Editing {
     now = new LinkedHashMap<>(before);
   }
 
-  void apply(Edit edit, boolean permissive) {
+  List<String> resolve(Edit edit) {
     List<String> values = edit.values().stream().map(this::resolve).toList();
     Undecided.unless(values.stream().map(attribute::key).distinct().count() == values.size());
+    return values;
+  }
+
+  void apply(Edit edit, boolean permissive) {
+    List<String> values = resolve(edit);
     switch (edit.kind()) {
       case ADD -> values.forEach(value -> add(value, permissive));
       case DELETE -> {
         if (values.isEmpty()) {
-          Refused.when(!hasAny() && !permissive, Refused.NO_SUCH_ATTRIBUTE);
+          boolean strict = !permissive && attribute != Attribute.MEMBER_END;
+          Refused.when(strict && !hasAny(), Refused.NO_SUCH_ATTRIBUTE);
           Undecided.unless(hasAny());
           replace(values);
         }
@@ -79,22 +86,33 @@ final class Editing {
     if (wiped) {
       facts.add(new Wiped(entry, attribute));
     }
+    facts.addAll(words.values());
+    return facts;
+  }
+
+  /** What edits of members do to ends, given those of the other attribute that holds members. */
+  List<Fact> membershipFacts(Editing other) {
+    List<Fact> facts = new ArrayList<>();
     for (Value word : words.values()) {
-      facts.add(word);
-      if (attribute == Attribute.MEMBER && word.how() != How.REPEATED) {
-        facts.add(new EndsCleared(entry, word.value()));
+      String member = word.value();
+      Undecided.unless(!other.words.containsKey(attribute.key(member)));
+      if (word.how() != How.REPEATED && !other.has(member)) {
+        facts.add(new EndsCleared(entry, member));
+        if (view.stores(entry, other.attribute, member).holds()) {
+          facts.add(new Value(entry, other.attribute, member, How.REMOVED));
+        }
       }
     }
     return facts;
   }
 
   /** The facts of edits of ends, given the same request's edits of members. */
-  List<Fact> endFacts(Editing members) {
+  List<Fact> endFacts(Predicate<String> isMember) {
     List<Fact> facts = new ArrayList<>();
     for (Value word : words.values()) {
       String[] parts = word.value().split("@", 2);
       int hour = Integer.parseInt(parts[0]);
-      Undecided.unless(hour > view.hour && view.tree.isLive(parts[1]) && members.has(parts[1]));
+      Undecided.unless(hour > view.hour && view.tree.isLive(parts[1]) && isMember.test(parts[1]));
       Undecided.unless(words.keySet().stream().filter(it -> it.endsWith(parts[1])).count() == 1);
       Undecided.unless(word.how() != How.REPEATED);
       facts.add(new EndsCleared(entry, parts[1]));

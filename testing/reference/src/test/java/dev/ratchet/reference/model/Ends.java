@@ -45,12 +45,16 @@ final class Ends {
 
   /** An end does not pass to a membership that begins after a removal, or after the end itself. */
   private Truth applies(Said<End> end) {
-    List<Said<Value>> unseen =
+    List<Said<Value>> words =
         facts.of(end.fact().entry(), Value.class).stream()
-            .filter(it -> it.fact().attribute() == Attribute.MEMBER && !end.write().saw(it.write()))
+            .filter(it -> Attribute.MEMBERS.contains(it.fact().attribute()))
             .filter(it ->
                 meanings.of(it.fact().value(), it.write()).targets().contains(end.fact().member()))
             .toList();
+    List<Said<Value>> unseen = words.stream().filter(it -> !end.write().saw(it.write())).toList();
+    if (words.stream().map(it -> it.fact().attribute()).distinct().count() > 1) {
+      return unseen.stream().allMatch(it -> it.write().saw(end.write())) ? Truth.YES : Truth.MAYBE;
+    }
     List<Write> removals = writesThat(How.REMOVED, unseen);
     List<Write> beginnings = writesThat(How.ADDED, unseen);
     if (beginnings.stream()

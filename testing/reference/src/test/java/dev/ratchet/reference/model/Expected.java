@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.LinkedHashSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -19,7 +19,7 @@ public final class Expected {
   /** One line of each must show. */
   private final List<List<String>> required = new ArrayList<>();
 
-  private final Set<String> allowed = new TreeSet<>();
+  private final Set<String> allowed = new LinkedHashSet<>();
 
   /** The starts of lines whose ends are open. */
   private final List<String> allowedStarts = new ArrayList<>();
@@ -36,7 +36,9 @@ public final class Expected {
             .forEach(cell -> expect(tree, entry, attribute, cell));
       }
       for (String group : tree.entries()) {
-        expect(entry, "memberOf", view.holds(group, entry), List.of(tree.dn(group)));
+        if (view.holds(group, entry) != Truth.NO) {
+          expect(entry, "memberOf", view.holds(group, entry), List.of(tree.dn(group)));
+        }
       }
     }
   }
@@ -61,16 +63,23 @@ public final class Expected {
 
   /** A value that names an entry may keep the letter case that it was written in. */
   public static String normal(String line) {
-    String[] sides = line.split(": ", 2);
-    return sides[0].endsWith(" dn") || !sides[1].contains("=")
+    int colon = line.indexOf(':');
+    return line.indexOf('=') < 0 || attributeOf(line).equals("dn")
         ? line
-        : sides[0] + ": " + sides[1].toLowerCase(Locale.ROOT);
+        : line.substring(0, colon) + line.substring(colon).toLowerCase(Locale.ROOT);
   }
 
   /** Whether the model has a say on it. */
   public static boolean isJudged(String line) {
-    String[] words = line.split("[ :]", 3);
-    return Handles.isNumbered(words[0]) && JUDGED.contains(words[1]);
+    return Handles.isNumbered(entryOf(line)) && JUDGED.contains(attributeOf(line));
+  }
+
+  public static String entryOf(String line) {
+    return line.substring(0, line.indexOf(' '));
+  }
+
+  public static String attributeOf(String line) {
+    return line.substring(line.indexOf(' ') + 1, line.indexOf(':'));
   }
 
   private void expect(Tree tree, String entry, Attribute attribute, Cell cell) {

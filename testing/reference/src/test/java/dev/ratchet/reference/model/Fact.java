@@ -13,7 +13,7 @@ sealed interface Fact {
   record Deleted(String entry) implements Fact {}
 
   /** It takes back the deletes that its server had seen. */
-  record Undeleted(String entry, Name name) implements Fact {}
+  record Undeleted(String entry, Name name, boolean claims) implements Fact {}
 
   /** All earlier values go. */
   record Wiped(String entry, Attribute attribute) implements Fact {}

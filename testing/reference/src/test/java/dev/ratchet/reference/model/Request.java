@@ -43,6 +43,7 @@ final class Request {
 
   private void add(Name name) {
     Undecided.unless(tree.isLive(name.parent()));
+    Undecided.unless(!name.parent().equals(Handles.CONFIG) || !step.edits().isEmpty());
     Refused.when(tree.holder(name).isPresent(), Refused.NAME_TAKEN);
     facts.add(new Named(entry, name));
     facts.add(new Value(entry, name.attribute(), name.value(), How.RENAMED_TO));
@@ -53,6 +54,7 @@ final class Request {
   private void modify() {
     Undecided.unless(tree.isLive(entry));
     Undecided.unless(step.edits().stream().anyMatch(edit -> edit.kind() != Edit.Kind.ASSERT));
+    step.edits().forEach(edit -> new Editing(view, entry, edit.attribute()).resolve(edit));
     checkCondition();
     Editing naming = edit().get(tree.name(entry).attribute());
     if (naming != null) {
@@ -89,10 +91,13 @@ final class Request {
             .apply(edit, step.says("permissive"));
       }
     }
+    Editing members = editingOf(Attribute.MEMBER, editings);
+    Editing uniqueMembers = editingOf(Attribute.UNIQUE_MEMBER, editings);
+    facts.addAll(members.membershipFacts(uniqueMembers));
+    facts.addAll(uniqueMembers.membershipFacts(members));
     editings.forEach((attribute, editing) -> {
       if (attribute == Attribute.MEMBER_END) {
-        Editing untouched = new Editing(view, entry, Attribute.MEMBER);
-        facts.addAll(editing.endFacts(editings.getOrDefault(Attribute.MEMBER, untouched)));
+        facts.addAll(editing.endFacts(it -> members.has(it) || uniqueMembers.has(it)));
       } else {
         facts.addAll(editing.facts());
       }
@@ -103,6 +108,10 @@ final class Request {
       }
     });
     return editings;
+  }
+
+  private Editing editingOf(Attribute attribute, Map<Attribute, Editing> editings) {
+    return editings.getOrDefault(attribute, new Editing(view, entry, attribute));
   }
 
   private void rename(Name to) {
@@ -145,7 +154,7 @@ final class Request {
   /** A loser stays one, even once the winner has gone. */
   private void leaveName(String leaver) {
     List<String> losers = tree.isLoser(leaver) ? List.of(leaver) : tree.rivals(leaver).toList();
-    losers.forEach(loser -> facts.add(new LostName(loser, tree.naming(loser).write().number())));
+    losers.forEach(loser -> facts.add(new LostName(loser, tree.claimedBy(loser))));
   }
 
   private void undelete() {
@@ -159,7 +168,7 @@ final class Request {
         requireUnique(attribute, view.sureValues(entry, attribute));
       }
     }
-    facts.add(new Undeleted(entry, name));
+    facts.add(new Undeleted(entry, name, !loser));
   }
 
   private boolean isUnique(Attribute attribute) {

@@ -8,7 +8,8 @@ import dev.ratchet.reference.model.Fact.Named;
 import dev.ratchet.reference.model.Fact.Undeleted;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,11 +30,11 @@ public final class Tree {
           LOST_AND_FOUND,
           "cn=LostAndFound," + BASE_DN);
 
+  private record Claim(Name name, int write) {}
+
   private final Facts facts;
-
-  /** Each live entry's last name. */
-  private final Map<String, Said<Named>> live = new LinkedHashMap<>();
-
+  private final Set<String> live = new LinkedHashSet<>();
+  private final Map<String, Claim> claims = new HashMap<>();
   private final Map<String, String> dns = new HashMap<>(BUILT_IN);
 
   Tree(Facts facts) {
@@ -42,14 +43,14 @@ public final class Tree {
       List<Said<Undeleted>> returns = facts.of(entry, Undeleted.class);
       if (facts.of(entry, Deleted.class).stream()
           .allMatch(delete -> returns.stream().anyMatch(it -> it.write().saw(delete.write())))) {
-        live.put(entry, naming(entry));
+        live.add(entry);
       }
     }
   }
 
   /** The live entries that are not built in. */
   public List<String> entries() {
-    return List.copyOf(live.keySet());
+    return List.copyOf(live);
   }
 
   public List<String> deleted() {
@@ -57,16 +58,29 @@ public final class Tree {
   }
 
   public boolean isLive(String entry) {
-    return live.containsKey(entry) || BUILT_IN.containsKey(entry);
-  }
-
-  Said<Named> naming(String entry) {
-    return facts.of(entry, Named.class).getLast();
+    return live.contains(entry) || BUILT_IN.containsKey(entry);
   }
 
   /** As its last add or rename gave it. */
   public Name name(String entry) {
-    return naming(entry).fact().name();
+    return claim(entry).name;
+  }
+
+  /** The write by which it last took its name. An undelete takes it anew, unless it was lost. */
+  int claimedBy(String entry) {
+    return claim(entry).write;
+  }
+
+  private Claim claim(String entry) {
+    return claims.computeIfAbsent(entry, _ -> {
+      Said<Named> named = facts.of(entry, Named.class).getLast();
+      int write =
+          facts.of(entry, Undeleted.class).stream()
+              .filter(it -> it.fact().claims() && it.write().saw(named.write()))
+              .mapToInt(it -> it.write().number())
+              .reduce(named.write().number(), Math::max);
+      return new Claim(named.fact().name(), write);
+    });
   }
 
   public String dn(String entry) {
@@ -92,7 +106,7 @@ public final class Tree {
     String given = name(entry).parent();
     List<String> chain = new ArrayList<>(List.of(entry));
     String above = given;
-    for (; live.containsKey(above) && !chain.contains(above); above = name(above).parent()) {
+    for (; live.contains(above) && !chain.contains(above); above = name(above).parent()) {
       chain.add(above);
     }
     boolean lost =
@@ -103,7 +117,7 @@ public final class Tree {
   }
 
   List<String> children(String entry) {
-    return live.keySet().stream().filter(other -> parent(other).equals(entry)).toList();
+    return live.stream().filter(other -> parent(other).equals(entry)).toList();
   }
 
   /** The entry and all that is shown below it. */
@@ -125,14 +139,14 @@ public final class Tree {
   }
 
   boolean hasLostForGood(String entry) {
-    int write = naming(entry).write().number();
+    int write = claimedBy(entry);
     return facts.of(entry, LostName.class).stream().anyMatch(it -> it.fact().write() == write);
   }
 
   /** The others that would be shown under the same name. */
   Stream<String> rivals(String entry) {
     Name shown = name(entry).below(parent(entry));
-    return live.keySet().stream()
+    return live.stream()
         .filter(other -> !other.equals(entry) && name(other).isSameRdnAs(shown))
         .filter(other -> !hasLostForGood(other))
         .filter(other -> name(other).isSameAs(shown) || parent(other).equals(shown.parent()));
@@ -140,13 +154,13 @@ public final class Tree {
 
   /** The entry that is shown under a name. */
   Optional<String> holder(Name name) {
-    return live.keySet().stream()
+    return live.stream()
         .filter(entry -> name(entry).isSameAs(name))
         .filter(entry -> parent(entry).equals(name.parent()) && !isLoser(entry))
         .findAny();
   }
 
   boolean isNamedLater(String entry, String other) {
-    return naming(entry).write().isAfter(naming(other).write());
+    return claimedBy(entry) > claimedBy(other);
   }
 }

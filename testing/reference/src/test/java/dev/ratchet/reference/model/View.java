@@ -48,6 +48,11 @@ public final class View {
         .toList();
   }
 
+  /** Whether a member is there, shown or not. */
+  Truth stores(String group, Attribute attribute, String member) {
+    return values.of(group, attribute).getOrDefault(member, Cell.ABSENT).truth();
+  }
+
   /** Whether a group holds an entry directly. */
   Truth holds(String group, String entry) {
     return has(group, Attribute.MEMBER, entry).or(has(group, Attribute.UNIQUE_MEMBER, entry));
@@ -58,7 +63,7 @@ public final class View {
     if (attribute.syntax == Attribute.Syntax.ENTRY) {
       cells.replaceAll((target, cell) -> cell.onlyIf(shows(target)));
     }
-    if (attribute == Attribute.MEMBER) {
+    if (Attribute.MEMBERS.contains(attribute)) {
       cells.replaceAll((member, cell) -> cell.onlyIf(ends.hasEnded(entry, member, hour).not()));
     }
     if (Handles.isNumbered(entry) && tree.name(entry).attribute() == attribute) {
@@ -84,10 +89,13 @@ public final class View {
 
   private Map<String, Cell> endsOf(String group) {
     Map<String, Cell> cells = new LinkedHashMap<>();
-    values
-        .of(group, Attribute.MEMBER)
+    Map<String, Truth> members = new LinkedHashMap<>();
+    for (Attribute attribute : Attribute.MEMBERS) {
+      values.of(group, attribute).forEach((it, cell) -> members.merge(it, cell.truth(), Truth::or));
+    }
+    members
         .forEach((member, stored) -> {
-          Truth counts = stored.truth().and(ends.hasEnded(group, member, hour).not());
+          Truth counts = stored.and(ends.hasEnded(group, member, hour).not());
           counts = tree.isLive(member) ? counts : counts.and(Truth.MAYBE);
           for (Map.Entry<Integer, Truth> end : ends.of(group, member).entrySet()) {
             String value = end.getKey() + "@" + member;

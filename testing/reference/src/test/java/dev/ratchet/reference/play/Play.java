@@ -138,7 +138,7 @@ final class Play implements AutoCloseable {
             };
     LDAPResult result = held ? sendBehindTail(step, send) : send.call();
     if (result.getResultCode().intValue() != expected) {
-      throw new Mismatch("result", "expected " + expected + ", and got " + result);
+      throw new Mismatch("result " + result.getResultCode(), "expected " + expected + ". " + result);
     }
     if (step.verb().equals("add") && expected == 0) {
       learn(step.server(), step.subject(), requests.newDn(step));

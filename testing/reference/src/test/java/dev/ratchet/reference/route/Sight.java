@@ -1,5 +1,6 @@
 package dev.ratchet.reference.route;
 
+import dev.ratchet.reference.model.Expected;
 import com.unboundid.ldap.sdk.Entry;
 import dev.ratchet.reference.model.Tree;
 import dev.ratchet.reference.model.View;
@@ -8,7 +9,7 @@ import dev.ratchet.reference.server.Server;
 import dev.ratchet.reference.server.Uuids;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.LinkedHashSet;
 import java.util.stream.Collectors;
 
 /**
@@ -27,7 +28,7 @@ public record Sight(
 
   public static Set<String> without(Set<String> attributes, Set<String> lines) {
     return lines.stream()
-        .filter(line -> !attributes.contains(line.split("[ :]", 3)[1]))
-        .collect(Collectors.toCollection(TreeSet::new));
+        .filter(line -> !attributes.contains(Expected.attributeOf(line)))
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 }

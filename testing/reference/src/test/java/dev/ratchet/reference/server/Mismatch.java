@@ -15,7 +15,7 @@ public final class Mismatch extends RuntimeException {
 
   public static void requireNone(String route, List<String> faults) {
     if (!faults.isEmpty()) {
-      throw new Mismatch(route, "\n  " + String.join("\n  ", faults));
+      throw new Mismatch(route, "\n  " + String.join("\n  ", faults.stream().sorted().toList()));
     }
   }
 

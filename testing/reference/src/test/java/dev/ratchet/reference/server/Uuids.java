@@ -8,7 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.LinkedHashSet;
 import java.util.regex.Pattern;
 
 /** Translates between the handles of a history and the entryUUIDs of one play of it. */
@@ -40,7 +40,7 @@ public final class Uuids {
   }
 
   public String toModel(String text) {
-    return text.length() < 36
+    return text.length() < 36 || text.indexOf('-') < 0
         ? text
         : UUID.matcher(text)
             .replaceAll(match -> Handles.uuid(byUuid.getOrDefault(match.group(), "other")));
@@ -48,7 +48,7 @@ public final class Uuids {
 
   /** The entries as lines such as {@code p1 mail: x}. Nothing may come twice. */
   public Set<String> lines(Collection<? extends Entry> entries) {
-    Set<String> lines = new TreeSet<>();
+    Set<String> lines = new LinkedHashSet<>();
     for (Entry entry : entries) {
       String handle = handle(entry);
       addOnce(lines, Expected.line(handle, "dn", toModel(entry.getDN())));
