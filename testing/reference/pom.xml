@@ -19,13 +19,13 @@
   <dependencies>
     <dependency>
       <groupId>dev.ratchet</groupId>
-      <artifactId>ratchet-ldap</artifactId>
+      <artifactId>ratchet-readonly</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.ratchet</groupId>
-      <artifactId>ratchet-disk</artifactId>
+      <artifactId>ratchet-reconcile</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

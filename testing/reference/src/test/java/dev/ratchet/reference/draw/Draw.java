@@ -1,5 +1,6 @@
 package dev.ratchet.reference.draw;
 
+import dev.ratchet.reference.model.SignIns;
 import dev.ratchet.reference.model.Attribute;
 import dev.ratchet.reference.model.Handles;
 import dev.ratchet.reference.model.Handles.Kind;
@@ -18,12 +19,19 @@ import java.util.stream.Stream;
 public final class Draw {
   private static final int STEPS = 80;
 
+  /** The highest number in an imported entry's handle. */
+  private static final int FOUNDED = 3;
+
   /** The one server that makes conditional writes. */
   private static final String OWNER = "a";
 
-  private static final List<Kind> KINDS = List.of(Kind.PERSON, Kind.UNIT, Kind.GROUP);
+  private static final List<Kind> KINDS = List.of(Kind.PERSON, Kind.UNIT, Kind.GROUP, Kind.DYNAMIC_GROUP);
+
+  private static final List<Kind> RULES =
+      List.of(Kind.UNIQUE_RULE, Kind.ACCESS_RULE, Kind.READ_RULE, Kind.POLICY);
 
   private final Dice dice;
+  private final List<Kind> rules;
   private final Model model = new Model();
   private final List<Step> steps = new ArrayList<>();
   private final List<String> verbs = new ArrayList<>(List.of("modify", "modify"));
@@ -31,12 +39,13 @@ public final class Draw {
   private final List<String> servers;
   private final int stepsPerPull;
   private final List<String> recent = new ArrayList<>(List.of("g1", "p1"));
-  private int handles = 3;
+  private int handles = FOUNDED;
 
   private Draw(long seed) {
     dice = new Dice(seed);
     verbs.addAll(
-        dice.some(List.of("add", "modify", "rename", "delete", "undelete", "bind", "rule"), 2));
+        dice.some(List.of("add", "modify", "rename", "delete", "undelete", "bind"), 2));
+    rules = dice.oneIn(2) ? dice.some(RULES, 4) : List.of();
     attributes =
         new ArrayList<>(
             dice.some(
@@ -44,6 +53,13 @@ public final class Draw {
                 3 + dice.below(20)));
     if (dice.oneIn(3)) {
       attributes.addAll(List.of(Attribute.MEMBER, Attribute.MEMBER_END));
+    }
+    if (dice.oneIn(6)) {
+      attributes.addAll(List.of(Attribute.URL, Attribute.DESCRIPTION, Attribute.MANAGER));
+    }
+    if (rules.contains(Kind.POLICY) || rules.contains(Kind.ACCESS_RULE)) {
+      attributes.addAll(List.of(Attribute.PASSWORD, Attribute.MEMBER));
+      verbs.add("bind");
     }
     servers = Model.SERVERS.subList(0, 2 + dice.below(2));
     stepsPerPull = 3 + dice.below(8);
@@ -59,6 +75,7 @@ public final class Draw {
 
   private void next() {
     String server = dice.pick(servers);
+    View view = model.view(server);
     if (dice.oneIn(stepsPerPull)) {
       String other = dice.pick(servers.stream().filter(it -> !it.equals(server)).toList());
       take(server + " pull " + other);
@@ -67,9 +84,29 @@ public final class Draw {
       }
     } else if (dice.oneIn(25)) {
       take(server + " wait");
+    } else if (dice.oneIn(100)) {
+      take(server + " index " + dice.pick(List.of("description", "shadowMax", "sshPublicKey")));
+    } else if (attributes.contains(Attribute.WARD) && isTimeFor(!view.definesWard())) {
+      String names = dice.pick(List.of("ward|station", "station|ward"));
+      take(OWNER + " define " + names + (dice.oneIn(2) ? " exact" : ""));
+    } else if (!rules.isEmpty() && isTimeFor(view.configuration() == 0)) {
+      take(server + " " + rule(view, dice.pick(rules)));
+    } else if (attributes.contains(Attribute.URL) && isTimeFor(handles == FOUNDED)) {
+      take(server + " " + add(view, Kind.DYNAMIC_GROUP));
     } else {
-      take(server + " " + request(server, model.view(server)));
+      String request = request(server, view);
+      boolean delegates = !view.all(Kind.ACCESS_RULE).isEmpty() && dice.oneIn(2);
+      take(server + (delegates ? "/" + person(view) : "") + " " + request);
     }
+  }
+
+  private boolean isTimeFor(boolean firstOfItsKind) {
+    return dice.oneIn(firstOfItsKind ? 3 : 25);
+  }
+
+  private String person(View view) {
+    List<String> people = view.all(Kind.PERSON);
+    return people.isEmpty() ? "p1" : dice.pick(people);
   }
 
   /** Most requests that would be refused are drawn again. */
@@ -85,19 +122,18 @@ public final class Draw {
     boolean conditional = server.equals(OWNER);
     String entry = entry(view.tree.entries());
     return switch (dice.pick(verbs)) {
-      case "add" -> add(view);
+      case "add" -> add(view, dice.oneIn(2) ? Kind.PERSON : dice.pick(KINDS.subList(0, 3)));
       case "rename" ->
           "rename %s %s%s".formatted(entry, newName(view, entry), dice.oneIn(3) ? " keep" : "");
       case "delete" -> "delete " + entry + (dice.oneIn(2) ? " tree" : "");
-      case "undelete" -> "undelete " + entry(view.tree.deleted());
-      case "bind" -> "bind " + entry(of(Kind.PERSON, view)) + " pw" + (1 + dice.below(2));
-      case "rule" -> dice.oneIn(4) ? rule(view) : modify(view, entry, conditional);
+      case "undelete" ->
+          "undelete " + (view.tree.deleted().isEmpty() ? entry : dice.pick(view.tree.deleted()));
+      case "bind" -> "bind " + entry(view.all(Kind.PERSON)) + " pw" + (1 + dice.below(2));
       default -> modify(view, entry, conditional);
     };
   }
 
-  private String add(View view) {
-    Kind kind = dice.oneIn(2) ? Kind.PERSON : dice.pick(KINDS);
+  private String add(View view, Kind kind) {
     String entry = kind.letter + String.valueOf(++handles);
     EditDraw draw = new EditDraw(dice, view, entry);
     recent.add(entry);
@@ -124,7 +160,7 @@ public final class Draw {
       words.add(draw.edit(dice.pick(among), conditional));
     } while (dice.oneIn(4));
     Attribute read = dice.pick(among);
-    if (conditional && dice.oneIn(5) && read.syntax != Attribute.Syntax.END) {
+    if (conditional && dice.oneIn(5) && read.syntax != Attribute.Syntax.END && read != Attribute.URL) {
       words.add(draw.condition(read));
     }
     if (dice.oneIn(5)) {
@@ -133,12 +169,33 @@ public final class Draw {
     return String.join(" ", words);
   }
 
-  private String rule(View view) {
-    List<String> rules = of(Kind.UNIQUE_RULE, view);
-    return rules.isEmpty()
-        ? "add q%1$d cn=rule%1$d,config +ratchetAttribute=%2$s"
-            .formatted(++handles, dice.pick(List.of("uid", "mail", "displayName", "uid|mail")))
-        : "delete " + dice.pick(rules);
+  private String rule(View view, Kind kind) {
+    if (!view.all(kind).isEmpty() && !dice.oneIn(3)) {
+      String rule = dice.pick(view.all(kind));
+      return dice.oneIn(3) ? "delete " + rule : modify(view, rule, false);
+    }
+    String rule = kind.letter + String.valueOf(++handles);
+    String member = " +member=" + new EditDraw(dice, view, rule).anyEntry();
+    String scope = " +ratchetScope=" + dice.pick(List.of("u1", "u2", "u3"));
+    String terms =
+        switch (kind) {
+          case UNIQUE_RULE ->
+              " +ratchetAttribute=" + dice.pick(List.of("uid", "mail", "displayName", "uid|mail"));
+          case ACCESS_RULE ->
+              dice.oneIn(5) ? " +ratchetRole=password-reader" + member :
+              " +ratchetRole="
+                  + dice.pick(List.of("administrator", "administrator", "help-desk", "personnel"))
+                  + member
+                  + (dice.oneIn(4) ? "" : scope);
+          case READ_RULE ->
+              member
+                  + scope
+                  + (dice.oneIn(2)
+                      ? ""
+                      : " +ratchetAttribute=" + dice.pick(List.of("description", "manager")));
+          default -> member + " +pwdMaxAge=" + 3600 * SignIns.MAX_AGE_HOURS;
+        };
+    return "add %1$s cn=%1$s,config%2$s".formatted(rule, terms);
   }
 
   private String newName(View view, String entry) {
@@ -150,7 +207,8 @@ public final class Draw {
   }
 
   private String rdn(Kind kind) {
-    return naming(kind) + "=" + dice.pick(EditDraw.namesOf(naming(kind)));
+    String suffix = kind == Kind.DYNAMIC_GROUP ? "-by-url" : "";
+    return naming(kind) + "=" + dice.pick(EditDraw.namesOf(naming(kind))) + suffix;
   }
 
   private static Attribute naming(Kind kind) {
@@ -158,15 +216,11 @@ public final class Draw {
   }
 
   private String parent(View view) {
-    return dice.pick(Stream.concat(Stream.of(Handles.BASE), of(Kind.UNIT, view).stream()).toList());
+    return dice.pick(Stream.concat(Stream.of(Handles.BASE), view.all(Kind.UNIT).stream()).toList());
   }
 
   private List<Attribute> chosen(Kind kind) {
     return EditDraw.attributesOf(kind).stream().filter(attributes::contains).toList();
-  }
-
-  private static List<String> of(Kind kind, View view) {
-    return view.tree.entries().stream().filter(kind::has).toList();
   }
 
   private String entry(List<String> candidates) {

@@ -52,9 +52,13 @@ final class EditDraw {
               PASSWORD,
               DISABLED,
               START,
-              END);
+              END,
+              Attribute.LOCKED,
+              Attribute.WARD);
       case UNIT -> List.of(OU, DESCRIPTION, SEE_ALSO);
       case GROUP -> List.of(CN, MEMBER, MEMBER_END, UNIQUE_MEMBER, MEMBER_UID, SEE_ALSO);
+      case DYNAMIC_GROUP -> List.of(CN, Attribute.URL);
+      case ACCESS_RULE, READ_RULE, POLICY -> List.of(MEMBER, MEMBER_END);
       case UNIQUE_RULE -> List.of();
     };
   }
@@ -117,6 +121,10 @@ final class EditDraw {
       case MEMBER_END -> laterHour() + "@" + anyMember();
       case PASSWORD -> "pw" + (1 + dice.below(3));
       case DISABLED -> dice.oneIn(4) ? "FALSE" : "TRUE";
+      case LOCKED -> Attribute.FOR_GOOD;
+      case URL ->
+          dice.pick(List.of("base", "u1", "u2", "u3"))
+              + dice.pick(List.of("?description=x", "?mail=x", "?manager=p1", "?seeAlso=p2"));
       case START, END -> String.valueOf(view.hour + dice.below(3));
       default -> dice.pick(List.of("x", "y", "z", "X"));
     };
@@ -131,7 +139,7 @@ final class EditDraw {
     return member.contains(",") ? anyEntry() : member;
   }
 
-  private String anyEntry() {
+  String anyEntry() {
     List<String> entries =
         view.tree.entries().stream()
             .filter(it -> Kind.PERSON.has(it) || Kind.GROUP.has(it))

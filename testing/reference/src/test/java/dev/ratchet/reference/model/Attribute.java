@@ -25,7 +25,20 @@ public enum Attribute {
   DISABLED("nsAccountLock", Merging.SINGLE, Syntax.EXACT),
   START("pwdStartTime", Merging.SINGLE, Syntax.HOUR),
   END("pwdEndTime", Merging.SINGLE, Syntax.HOUR),
-  RULE_ATTRIBUTE("ratchetAttribute", Merging.BY_VALUE, Syntax.TEXT);
+  LOCKED("pwdAccountLockedTime", Merging.SINGLE, Syntax.EXACT),
+  URL("memberURL", Merging.BY_VALUE, Syntax.URL),
+  /** A history defines it, and may change its names and its equality rule. */
+  WARD("ward", Merging.BY_VALUE, Syntax.EXACT),
+  RULE_ATTRIBUTE("ratchetAttribute", Merging.BY_VALUE, Syntax.TEXT),
+  ROLE("ratchetRole", Merging.SINGLE, Syntax.TEXT),
+  SCOPE("ratchetScope", Merging.BY_VALUE, Syntax.ENTRY),
+  MAX_AGE("pwdMaxAge", Merging.SINGLE, Syntax.NUMBER);
+
+  /** The value of {@link #LOCKED}. */
+  public static final String FOR_GOOD = "000001010000Z";
+
+  /** The other name that {@link #WARD} may have. */
+  public static final String ALIAS = "station";
 
   /** See the table of conflicts in docs/storage.md. */
   public enum Merging {
@@ -46,6 +59,8 @@ public enum Attribute {
     ENTRY,
     /** An hour and a member, such as {@code 3@p1}. */
     END,
+    /** See {@link Url}. */
+    URL,
     /** Hours since the history began. */
     HOUR,
     /** The clear text. */

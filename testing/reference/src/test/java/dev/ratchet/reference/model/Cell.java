@@ -1,5 +1,6 @@
 package dev.ratchet.reference.model;
 
+import java.util.stream.Stream;
 import java.util.List;
 
 /** Whether an entry shows a value, and how that may be spelt. */
@@ -8,6 +9,11 @@ public record Cell(Truth truth, List<String> spellings) {
 
   static Cell sure(String spelling) {
     return new Cell(Truth.YES, List.of(spelling));
+  }
+
+  Cell or(Cell other) {
+    List<String> all = Stream.concat(spellings.stream(), other.spellings.stream()).toList();
+    return new Cell(truth.or(other.truth), all.stream().distinct().toList());
   }
 
   Cell onlyIf(Truth condition) {

@@ -1,5 +1,6 @@
 package dev.ratchet.reference.model;
 
+import java.util.Locale;
 import java.util.function.Predicate;
 import dev.ratchet.reference.model.Attribute.Merging;
 import dev.ratchet.reference.model.Fact.End;
@@ -23,7 +24,7 @@ final class Editing {
   /** The last word on each value that the request names. */
   private final Map<String, Value> words = new LinkedHashMap<>();
 
-  private boolean wiped;
+  private boolean replaced;
 
   Editing(View view, String entry, Attribute attribute) {
     this.view = view;
@@ -34,8 +35,9 @@ final class Editing {
   }
 
   List<String> resolve(Edit edit) {
+    Undecided.unless(attribute != Attribute.WARD || view.definesWard());
     List<String> values = edit.values().stream().map(this::resolve).toList();
-    Undecided.unless(values.stream().map(attribute::key).distinct().count() == values.size());
+    Undecided.unless(values.stream().map(this::key).distinct().count() == values.size());
     return values;
   }
 
@@ -63,7 +65,7 @@ final class Editing {
   }
 
   boolean has(String value) {
-    return now.getOrDefault(attribute.key(value), Cell.ABSENT).truth().holds();
+    return now.getOrDefault(key(value), Cell.ABSENT).truth().holds();
   }
 
   /** The values that the entry did not have. */
@@ -80,13 +82,28 @@ final class Editing {
       Refused.when(
           attribute.merging == Merging.SINGLE && values.size() > 1, Refused.CONSTRAINT_VIOLATION);
       facts.add(new Wiped(entry, attribute));
-      values.forEach(value -> facts.add(new Value(entry, attribute, value, How.ADDED)));
+      for (String value : values) {
+        facts.add(words.getOrDefault(key(value), new Value(entry, attribute, value, How.REPEATED)));
+      }
       return facts;
     }
-    if (wiped) {
+    if (replaced && attribute.merging == Merging.BY_VALUE) {
       facts.add(new Wiped(entry, attribute));
     }
-    facts.addAll(words.values());
+    for (Value word : words.values()) {
+      // A delete keeps the equality rule that its own server had.
+      boolean anyCase = attribute == Attribute.WARD && key("A").equals(key("a"));
+      if (anyCase && had(key(word.value())) != Truth.NO && word.how() != How.REPEATED) {
+        Undecided.unless(word.how() == How.REMOVED || replaced);
+      }
+      if (anyCase && word.how() == How.REMOVED) {
+        String upper = word.value().toUpperCase(Locale.ROOT);
+        facts.add(new Value(entry, attribute, upper, How.REMOVED));
+        facts.add(new Value(entry, attribute, key(upper), How.REMOVED));
+      } else {
+        facts.add(word);
+      }
+    }
     return facts;
   }
 
@@ -95,7 +112,7 @@ final class Editing {
     List<Fact> facts = new ArrayList<>();
     for (Value word : words.values()) {
       String member = word.value();
-      Undecided.unless(!other.words.containsKey(attribute.key(member)));
+      Undecided.unless(!other.words.containsKey(key(member)));
       if (word.how() != How.REPEATED && !other.has(member)) {
         facts.add(new EndsCleared(entry, member));
         if (view.stores(entry, other.attribute, member).holds()) {
@@ -108,6 +125,7 @@ final class Editing {
 
   /** The facts of edits of ends, given the same request's edits of members. */
   List<Fact> endFacts(Predicate<String> isMember) {
+    Undecided.unless(!words.isEmpty());
     List<Fact> facts = new ArrayList<>();
     for (Value word : words.values()) {
       String[] parts = word.value().split("@", 2);
@@ -124,8 +142,11 @@ final class Editing {
   }
 
   private void add(String value, boolean permissive) {
+    Undecided.unless(attribute != Attribute.MEMBER_END || !has(value));
+    Undecided.unless(attribute != Attribute.URL || view.hasSoundUrls(entry));
+    Undecided.unless(attribute.merging != Merging.AS_MEMBERS || !replaced);
     Refused.when(has(value) && !permissive, Refused.VALUE_EXISTS);
-    String key = attribute.key(value);
+    String key = key(value);
     Undecided.unless(!has(value) || now.get(key).spellings().equals(List.of(value)));
     boolean repeats = has(value) && had(key).holds();
     say(value, repeats ? How.REPEATED : How.ADDED);
@@ -133,20 +154,20 @@ final class Editing {
 
   private void delete(String value, boolean permissive) {
     Refused.when(!has(value) && !permissive, Refused.NO_SUCH_ATTRIBUTE);
-    Undecided.unless(has(value) && had(attribute.key(value)).holds());
+    Undecided.unless(has(value) && had(key(value)).holds());
     say(value, How.REMOVED);
   }
 
   private void replace(List<String> values) {
+    replaced = true;
     if (attribute.merging == Merging.AS_MEMBERS) {
       Undecided.unless(words.isEmpty());
-      List<String> keys = values.stream().map(attribute::key).toList();
+      List<String> keys = values.stream().map(this::key).toList();
       sureValues().stream()
-          .filter(old -> !keys.contains(attribute.key(old)))
+          .filter(old -> !keys.contains(key(old)))
           .forEach(old -> say(old, How.REMOVED));
       values.stream().filter(value -> !has(value)).forEach(value -> say(value, How.ADDED));
     } else {
-      wiped = true;
       words.clear();
       now.clear();
       values.forEach(value -> say(value, How.ADDED));
@@ -154,7 +175,7 @@ final class Editing {
   }
 
   private void say(String value, How how) {
-    String key = attribute.key(value);
+    String key = key(value);
     words.put(key, new Value(entry, attribute, value, how));
     if (how == How.REMOVED) {
       now.remove(key);
@@ -166,6 +187,7 @@ final class Editing {
   /** A name that an entry has means that entry. */
   private String resolve(String value) {
     if (attribute.syntax != Attribute.Syntax.ENTRY) {
+      Undecided.unless(attribute != Attribute.URL || Url.parse(value).isSound(view));
       return value;
     } else if (!Name.isOne(value)) {
       Undecided.unless(view.tree.isLive(value));
@@ -174,6 +196,10 @@ final class Editing {
     Name name = Name.parse(value);
     Undecided.unless(view.tree.isInPlace(name.parent()));
     return view.tree.holder(name).orElse(value);
+  }
+
+  private String key(String value) {
+    return view.key(attribute, value);
   }
 
   private Truth had(String key) {

@@ -22,8 +22,8 @@ final class Ends {
   Map<Integer, Truth> of(String group, String member) {
     Map<Integer, Truth> hours = new TreeMap<>();
     for (Said<End> end : facts.of(group, End.class)) {
-      if (end.fact().member().equals(member) && !isCleared(end)) {
-        hours.merge(end.fact().hour(), applies(end), Truth::or);
+      if (end.fact().member().equals(member)) {
+        hours.merge(end.fact().hour(), isCleared(end).not().and(applies(end)), Truth::or);
       }
     }
     hours.values().removeIf(truth -> truth == Truth.NO);
@@ -37,20 +37,37 @@ final class Ends {
         .reduce(Truth.NO, Truth::or);
   }
 
-  private boolean isCleared(Said<End> end) {
+  private Truth isCleared(Said<End> end) {
     return facts.of(end.fact().entry(), EndsCleared.class).stream()
         .filter(it -> it.fact().member().equals(end.fact().member()))
-        .anyMatch(it -> it.write().isAfter(end.write()) && it.write().saw(end.write()));
+        .filter(it -> it.write().isAfter(end.write()) && it.write().saw(end.write()))
+        .map(it -> isLostRemoval(it.write(), end.fact()) ? Truth.MAYBE : Truth.YES)
+        .reduce(Truth.NO, Truth::or);
+  }
+
+  /** Whether the write removed the member, and an add that had not heard of that beats it. */
+  private boolean isLostRemoval(Write write, End end) {
+    List<Said<Value>> words = wordsOn(end);
+    return writesThat(How.REMOVED, words).contains(write)
+        && words.stream().anyMatch(it -> it.fact().isPresent() && isRival(it, write, end));
+  }
+
+  private boolean isRival(Said<Value> add, Write removal, End end) {
+    boolean sameForm =
+        add.fact().attribute() == Attribute.MEMBER && add.fact().value().equals(end.member());
+    return !add.write().saw(removal) && (add.write().isAfter(removal) || (!sameForm && !removal.saw(add.write())));
+  }
+
+  private List<Said<Value>> wordsOn(End end) {
+    return facts.of(end.entry(), Value.class).stream()
+        .filter(it -> Attribute.MEMBERS.contains(it.fact().attribute()))
+        .filter(it -> meanings.of(it.fact().value(), it.write()).targets().contains(end.member()))
+        .toList();
   }
 
   /** An end does not pass to a membership that begins after a removal, or after the end itself. */
   private Truth applies(Said<End> end) {
-    List<Said<Value>> words =
-        facts.of(end.fact().entry(), Value.class).stream()
-            .filter(it -> Attribute.MEMBERS.contains(it.fact().attribute()))
-            .filter(it ->
-                meanings.of(it.fact().value(), it.write()).targets().contains(end.fact().member()))
-            .toList();
+    List<Said<Value>> words = wordsOn(end.fact());
     List<Said<Value>> unseen = words.stream().filter(it -> !end.write().saw(it.write())).toList();
     if (words.stream().map(it -> it.fact().attribute()).distinct().count() > 1) {
       return unseen.stream().allMatch(it -> it.write().saw(end.write())) ? Truth.YES : Truth.MAYBE;

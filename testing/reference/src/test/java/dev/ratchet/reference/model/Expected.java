@@ -24,21 +24,36 @@ public final class Expected {
   /** The starts of lines whose ends are open. */
   private final List<String> allowedStarts = new ArrayList<>();
 
-  public Expected(View view) {
+  private final View view;
+  private final Visibility visibility;
+
+  public Expected(View view, String reader) {
+    this.view = view;
+    visibility = new Visibility(view, reader);
+    view.tree.entries().forEach(this::expect);
+  }
+
+  private void expect(String entry) {
     Tree tree = view.tree;
-    for (String entry : tree.entries()) {
-      expect(entry, "dn", Truth.YES, List.of(tree.dn(entry)));
-      String hasChildren = tree.children(entry).isEmpty() ? "FALSE" : "TRUE";
-      expect(entry, "hasSubordinates", Truth.YES, List.of(hasChildren));
-      for (Attribute attribute : Attribute.values()) {
-        view.values(entry, attribute)
-            .values()
-            .forEach(cell -> expect(tree, entry, attribute, cell));
-      }
-      for (String group : tree.entries()) {
-        if (view.holds(group, entry) != Truth.NO) {
-          expect(entry, "memberOf", view.holds(group, entry), List.of(tree.dn(group)));
-        }
+    Truth visible = visibility.ofEntry(entry);
+    expect(entry, "dn", visible, List.of(tree.dn(entry)));
+    Truth hasChildren =
+        tree.children(entry).stream().map(visibility::ofEntry).reduce(Truth.NO, Truth::or);
+    expect(entry, "hasSubordinates", visible.and(hasChildren), List.of("TRUE"));
+    expect(entry, "hasSubordinates", visible.and(hasChildren.not()), List.of("FALSE"));
+    for (Attribute attribute : Attribute.values()) {
+      view.values(entry, attribute).values().forEach(cell -> expect(entry, attribute, cell));
+    }
+    if (!view.hasSoundUrls(entry)) {
+      allowedStarts.add(line(entry, Attribute.URL.ldapName, ""));
+    }
+    if (view.hasHad(entry, Attribute.SCOPE) && view.values(entry, Attribute.SCOPE).isEmpty()) {
+      allowedStarts.add(line(entry, Attribute.SCOPE.ldapName, ""));
+    }
+    for (String group : tree.entries()) {
+      if (view.holds(group, entry) != Truth.NO) {
+        Truth shown = view.holds(group, entry).and(visibility.ofMembership(group, entry));
+        expect(entry, "memberOf", shown, List.of(tree.dn(group)));
       }
     }
   }
@@ -82,16 +97,15 @@ public final class Expected {
     return line.substring(line.indexOf(' ') + 1, line.indexOf(':'));
   }
 
-  private void expect(Tree tree, String entry, Attribute attribute, Cell cell) {
+  private void expect(String entry, Attribute attribute, Cell cell) {
     String first = cell.spellings().getFirst();
-    if (Name.isOne(first) && !tree.isInPlace(Name.parse(first).parent())) {
-      cell.spellings()
-          .forEach(it ->
-              allowedStarts.add(normal(line(entry, attribute.ldapName, Name.parse(it).rdn()))));
-    } else {
+    if (Name.isOne(first) && !view.tree.isInPlace(Name.parse(first).parent())) {
+      allowedStarts.add(normal(line(entry, attribute.ldapName, Name.parse(first).rdn())));
+    } else if (attribute != Attribute.URL || view.hasSoundUrls(entry)) {
       List<String> texts =
-          cell.spellings().stream().map(value -> Texts.shown(tree, attribute, value)).toList();
-      expect(entry, attribute.ldapName, cell.truth(), texts);
+          cell.spellings().stream().map(value -> Texts.shown(view.tree, attribute, value)).toList();
+      Truth shown = cell.truth().and(visibility.ofValue(entry, attribute, first));
+      expect(entry, attribute.ldapName, shown, texts);
     }
   }
 

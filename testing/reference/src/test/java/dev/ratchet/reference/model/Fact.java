@@ -36,6 +36,9 @@ sealed interface Fact {
     KEPT
   }
 
+  /** The schema's definition of {@link Attribute#WARD}. */
+  record Defined(String entry, boolean keepsCase) implements Fact {}
+
   record End(String entry, String member, int hour) implements Fact {}
 
   /** It takes back the member's ends that its server had seen. */

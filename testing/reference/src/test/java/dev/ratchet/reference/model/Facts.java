@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The facts that one server has, oldest first. */
 final class Facts {
@@ -18,8 +17,8 @@ final class Facts {
     }
   }
 
-  Set<String> entries() {
-    return byEntry.keySet();
+  List<String> entries() {
+    return byEntry.keySet().stream().filter(Handles::isNumbered).toList();
   }
 
   <F extends Fact> List<Said<F>> of(String entry, Class<F> kind) {

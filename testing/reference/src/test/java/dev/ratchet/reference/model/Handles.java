@@ -6,6 +6,7 @@ import java.util.List;
 public final class Handles {
   public static final String BASE = "base";
   public static final String CONFIG = "config";
+  public static final String SCHEMA = "schema";
   public static final String ADMIN = "admin";
   public static final String LOST_AND_FOUND = "lost";
 
@@ -16,7 +17,11 @@ public final class Handles {
     PERSON('p', "inetOrgPerson", "extensibleObject"),
     UNIT('u', "organizationalUnit", "extensibleObject"),
     GROUP('g', "groupOfMembers", "extensibleObject"),
-    UNIQUE_RULE('q', "ratchetUniqueRule");
+    DYNAMIC_GROUP('d', "groupOfURLs"),
+    UNIQUE_RULE('q', "ratchetUniqueRule"),
+    ACCESS_RULE('r', "ratchetAccessRule"),
+    READ_RULE('h', "ratchetReadRule"),
+    POLICY('y', "ratchetPolicy");
 
     public final char letter;
     public final List<String> classes;

@@ -34,6 +34,7 @@ public final class Model {
   public record Position(BitSet writes, int hour) {}
 
   private final List<Write> writes = new ArrayList<>();
+  private final List<Deed> deeds = new ArrayList<>();
   private final Map<String, BitSet> known = new HashMap<>();
   private final Map<Position, View> views = new HashMap<>();
   private final Set<String> added = new HashSet<>();
@@ -54,13 +55,18 @@ public final class Model {
         position(server), at -> new View(at.writes.stream().mapToObj(writes::get).toList(), hour));
   }
 
+  /** The requests that a server has, oldest first. */
+  public List<Deed> deeds(String server) {
+    return known.get(server).stream().skip(FOUNDING.size()).mapToObj(deeds::get).toList();
+  }
+
   /** The result code that the step must get. If it is empty, the step is to be left out. */
   public OptionalInt take(Step step) {
     try {
       switch (step.verb()) {
         case "pull" -> known.get(step.server()).or(known.get(step.subject()));
         case "wait" -> hour++;
-        case "bind" -> SignIns.check(view(step.server()), step.subject(), step.words().get(1));
+        case "bind" -> bind(step);
         default -> write(step);
       }
       return OptionalInt.of(0);
@@ -71,12 +77,36 @@ public final class Model {
     }
   }
 
+  private void bind(Step step) {
+    View view = view(step.server());
+    Undecided.unless(view.tree.isLive(step.subject()));
+    Truth signsIn = new SignIns(view, step.subject()).with(step.words().get(1));
+    Refused.when(!signsIn.holds(), Refused.INVALID_CREDENTIALS);
+  }
+
+  /** If a request has a fault and lacks a right, either may be named. */
+  private static Request byDelegate(View view, Step step) {
+    Undecided.unless(
+        view.tree.isLive(step.author()) && new SignIns(view, step.author()).password().isPresent());
+    Request request;
+    try {
+      request = new Request(view, step);
+    } catch (Refused fault) {
+      throw new Undecided();
+    }
+    new Rights(view, step.author()).check(step);
+    return request;
+  }
+
   private void write(Step step) {
     Undecided.unless(!step.verb().equals("add") || !added.contains(step.subject()));
-    Request request = new Request(view(step.server()), step);
+    View view = view(step.server());
+    Request request =
+        step.author().equals(Handles.ADMIN) ? new Request(view, step) : byDelegate(view, step);
     BitSet seen = position(step.server()).writes;
     known.get(step.server()).set(writes.size());
     writes.add(new Write(writes.size(), hour, seen, request.tested, request.facts));
     added.add(step.subject());
+    deeds.add(new Deed(step, view, view(step.server())));
   }
 }

@@ -6,6 +6,7 @@ final class Refused extends RuntimeException {
   static final int CONSTRAINT_VIOLATION = 19;
   static final int VALUE_EXISTS = 20;
   static final int INVALID_CREDENTIALS = 49;
+  static final int NO_RIGHT = 50;
   static final int UNWILLING = 53;
   static final int NAMING_VIOLATION = 64;
   static final int NOT_A_LEAF = 66;

@@ -31,19 +31,21 @@ final class Request {
     this.step = step;
     tree = view.tree;
     entry = step.subject();
+    step.edits().forEach(edit -> new Editing(view, entry, edit.attribute()).resolve(edit));
     switch (step.verb()) {
       case "add" -> add(Name.parse(step.words().get(1)));
       case "modify" -> modify();
       case "rename" -> rename(Name.parse(step.words().get(1)));
       case "delete" -> delete();
       case "undelete" -> undelete();
+      case "define" -> facts.add(new Fact.Defined(Handles.SCHEMA, step.says("exact")));
+      case "index" -> {}
       default -> throw new IllegalArgumentException("unknown verb in: " + step);
     }
   }
 
   private void add(Name name) {
     Undecided.unless(tree.isLive(name.parent()));
-    Undecided.unless(!name.parent().equals(Handles.CONFIG) || !step.edits().isEmpty());
     Refused.when(tree.holder(name).isPresent(), Refused.NAME_TAKEN);
     facts.add(new Named(entry, name));
     facts.add(new Value(entry, name.attribute(), name.value(), How.RENAMED_TO));
@@ -54,8 +56,11 @@ final class Request {
   private void modify() {
     Undecided.unless(tree.isLive(entry));
     Undecided.unless(step.edits().stream().anyMatch(edit -> edit.kind() != Edit.Kind.ASSERT));
-    step.edits().forEach(edit -> new Editing(view, entry, edit.attribute()).resolve(edit));
     checkCondition();
+    Undecided.unless(
+        step.edits().stream().noneMatch(edit -> edit.attribute() == Attribute.PASSWORD)
+            || !(view.has(entry, Attribute.LOCKED, Attribute.FOR_GOOD).holds()
+                || step.edits().stream().anyMatch(edit -> edit.attribute() == Attribute.LOCKED)));
     Editing naming = edit().get(tree.name(entry).attribute());
     if (naming != null) {
       Undecided.unless(!tree.isLoser(entry));
@@ -172,8 +177,7 @@ final class Request {
   }
 
   private boolean isUnique(Attribute attribute) {
-    return tree.entries().stream()
-        .filter(Handles.Kind.UNIQUE_RULE::has)
+    return view.all(Handles.Kind.UNIQUE_RULE).stream()
         .anyMatch(rule -> view.has(rule, Attribute.RULE_ATTRIBUTE, attribute.ldapName).holds());
   }
 

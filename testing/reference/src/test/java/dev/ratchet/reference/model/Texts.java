@@ -27,6 +27,7 @@ public final class Texts {
     return switch (attribute.syntax) {
       case TEXT, EXACT, NUMBER -> value;
       case ENTRY -> Name.isOne(value) ? tree.dn(Name.parse(value)) : tree.dn(value);
+      case URL -> Url.parse(value).text(tree);
       case HOUR -> hour(value);
       case PASSWORD -> hash(value);
       case END -> hour(value.split("@", 2)[0]) + " " + Handles.uuid(value.split("@", 2)[1]);

@@ -1,5 +1,6 @@
 package dev.ratchet.reference.model;
 
+import java.util.stream.Collectors;
 import static dev.ratchet.reference.model.Handles.LOST_AND_FOUND;
 
 import dev.ratchet.reference.model.Fact.Deleted;
@@ -34,6 +35,7 @@ public final class Tree {
 
   private final Facts facts;
   private final Set<String> live = new LinkedHashSet<>();
+  private final Map<String, List<String>> children;
   private final Map<String, Claim> claims = new HashMap<>();
   private final Map<String, String> dns = new HashMap<>(BUILT_IN);
 
@@ -46,6 +48,7 @@ public final class Tree {
         live.add(entry);
       }
     }
+    children = live.stream().collect(Collectors.groupingBy(this::parent));
   }
 
   /** The live entries that are not built in. */
@@ -55,6 +58,20 @@ public final class Tree {
 
   public List<String> deleted() {
     return facts.entries().stream().filter(entry -> !isLive(entry)).toList();
+  }
+
+  boolean wasDeleted(String entry) {
+    return !facts.of(entry, Deleted.class).isEmpty();
+  }
+
+  /** Whether it may have been a loser at some time. */
+  boolean wasContested(String entry) {
+    return facts.entries().stream()
+        .filter(other -> !other.equals(entry))
+        .flatMap(other -> facts.of(other, Named.class).stream())
+        .anyMatch(theirs ->
+            facts.of(entry, Named.class).stream()
+                .anyMatch(own -> own.fact().name().isSameRdnAs(theirs.fact().name())));
   }
 
   public boolean isLive(String entry) {
@@ -117,7 +134,7 @@ public final class Tree {
   }
 
   List<String> children(String entry) {
-    return live.stream().filter(other -> parent(other).equals(entry)).toList();
+    return children.getOrDefault(entry, List.of());
   }
 
   /** The entry and all that is shown below it. */

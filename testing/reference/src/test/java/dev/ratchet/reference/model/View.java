@@ -1,5 +1,11 @@
 package dev.ratchet.reference.model;
 
+import java.util.Locale;
+import java.util.function.BiFunction;
+import dev.ratchet.reference.model.Handles.Kind;
+import dev.ratchet.reference.model.Fact.Defined;
+import dev.ratchet.reference.model.Fact.Value;
+import dev.ratchet.reference.model.Fact.How;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,13 +17,15 @@ public final class View {
   public final Tree tree;
   public final int hour;
 
+  private final Facts facts;
+  private final Meanings meanings;
   private final Values values;
   private final Ends ends;
   private final Map<List<Object>, Map<String, Cell>> shown = new HashMap<>();
 
   View(List<Write> writes, int hour) {
-    Facts facts = new Facts(writes);
-    Meanings meanings = new Meanings(facts);
+    facts = new Facts(writes);
+    meanings = new Meanings(facts);
     this.hour = hour;
     tree = new Tree(facts);
     values = new Values(facts, meanings);
@@ -37,7 +45,94 @@ public final class View {
   }
 
   Truth has(String entry, Attribute attribute, String value) {
-    return values(entry, attribute).getOrDefault(attribute.key(value), Cell.ABSENT).truth();
+    return values(entry, attribute).getOrDefault(key(attribute, value), Cell.ABSENT).truth();
+  }
+
+  public List<String> all(Kind kind) {
+    return tree.entries().stream().filter(kind::has).toList();
+  }
+
+  public boolean definesWard() {
+    return !facts.of(Handles.SCHEMA, Defined.class).isEmpty();
+  }
+
+  /** Equal for the spellings that this server takes for one value. */
+  public String key(Attribute attribute, String value) {
+    boolean ignoresCase =
+        attribute == Attribute.WARD
+            && definesWard()
+            && !facts.of(Handles.SCHEMA, Defined.class).getLast().fact().keepsCase();
+    return ignoresCase ? value.toLowerCase(Locale.ROOT) : attribute.key(value);
+  }
+
+  /** How many facts it has about the schema and the rules. */
+  public int configuration() {
+    return Stream.concat(
+            Stream.of(Handles.SCHEMA),
+            facts.entries().stream().filter(it -> tree.name(it).parent().equals(Handles.CONFIG)))
+        .mapToInt(entry -> facts.of(entry, Fact.class).size())
+        .sum();
+  }
+
+  List<Said<Fact>> factsOf(String entry) {
+    return facts.of(entry, Fact.class);
+  }
+
+  boolean hasHadEnds(String group) {
+    return !facts.of(group, Fact.End.class).isEmpty();
+  }
+
+  boolean hasHad(String entry, Attribute attribute) {
+    return facts.of(entry, Value.class).stream().anyMatch(it -> it.fact().attribute() == attribute);
+  }
+
+  /** The writes that gave an entry a value which it did not have. */
+  List<Write> additions(String entry, Attribute attribute, String value) {
+    return facts.of(entry, Value.class).stream()
+        .filter(it -> it.fact().equals(new Value(entry, attribute, value, How.ADDED)))
+        .map(Said::write)
+        .toList();
+  }
+
+  /** Whether a group holds an entry, at any depth. */
+  public Truth reaches(String group, String entry) {
+    return chain(group, entry, this::holds);
+  }
+
+  /** The same by values that give rights: their entries had their names when they were written. */
+  public Truth admits(String group, String entry) {
+    return chain(group, entry, (outer, inner) -> holds(outer, inner).and(isTrusted(outer, inner)));
+  }
+
+  private Truth chain(String top, String entry, BiFunction<String, String, Truth> link) {
+    Map<String, Truth> within = new HashMap<>();
+    List<String> holders = Stream.concat(all(Kind.GROUP).stream(), Stream.of(top)).toList();
+    holders.forEach(group -> within.put(group, link.apply(group, entry)));
+    for (Map<String, Truth> last = Map.of(); !last.equals(within); ) {
+      last = Map.copyOf(within);
+      last.forEach((inner, truth) -> {
+        for (String outer : truth == Truth.NO ? List.<String>of() : holders) {
+          within.merge(outer, truth.and(link.apply(outer, inner)), Truth::or);
+        }
+      });
+    }
+    return within.get(top).and(Truth.of(tree.isLive(top)));
+  }
+
+  private Truth isTrusted(String group, String member) {
+    List<Truth> byEachValue =
+        facts.of(group, Value.class).stream()
+            .filter(it -> Attribute.MEMBERS.contains(it.fact().attribute()) && it.fact().isPresent())
+            .flatMap(it -> {
+              Meanings.Meaning meaning = meanings.of(it.fact().value(), it.write());
+              boolean older = meaning.since().stream().anyMatch(take -> take.saw(it.write()));
+              Truth trusted =
+                  it.fact().value().equals(member) ? Truth.YES : older ? Truth.NO : Truth.MAYBE;
+              return meaning.targets().contains(member) ? Stream.of(trusted) : Stream.empty();
+            })
+            .distinct()
+            .toList();
+    return byEachValue.size() == 1 ? byEachValue.getFirst() : Truth.MAYBE;
   }
 
   /** For a request whose answer depends on all of them. */
@@ -59,7 +154,21 @@ public final class View {
   }
 
   private Map<String, Cell> plainValues(String entry, Attribute attribute) {
-    Map<String, Cell> cells = values.of(entry, attribute);
+    Map<String, Cell> cells = new LinkedHashMap<>();
+    values
+        .of(entry, attribute)
+        .forEach((value, cell) -> cells.merge(key(attribute, value), cell, Cell::or));
+    if (attribute == Attribute.MEMBER && Kind.DYNAMIC_GROUP.has(entry)) {
+      values(entry, Attribute.URL).forEach((url, cell) -> {
+        for (String other : tree.entries()) {
+          Truth found = cell.truth().and(Url.parse(url).finds(this, other));
+          cells.merge(other, Cell.sure(other).onlyIf(found), Cell::or);
+        }
+      });
+    }
+    if (attribute == Attribute.URL && !hasSoundUrls(entry)) {
+      cells.replaceAll((_, cell) -> cell.onlyIf(Truth.MAYBE));
+    }
     if (attribute.syntax == Attribute.Syntax.ENTRY) {
       cells.replaceAll((target, cell) -> cell.onlyIf(shows(target)));
     }
@@ -71,14 +180,16 @@ public final class View {
       Cell stored = cells.remove(key);
       String inName = tree.namingValue(entry);
       boolean mayBeRespelt = stored != null && !tree.isLoser(entry);
-      List<String> spellings = mayBeRespelt ? with(stored.spellings(), inName) : List.of(inName);
-      cells.put(attribute.key(inName), new Cell(Truth.YES, spellings));
+      cells.put(attribute.key(inName), Cell.sure(inName).or(mayBeRespelt ? stored : Cell.ABSENT));
     }
     return cells;
   }
 
-  private static List<String> with(List<String> spellings, String another) {
-    return Stream.concat(spellings.stream(), Stream.of(another)).distinct().toList();
+  /** If not, two URLs may have come to mean the same. */
+  boolean hasSoundUrls(String group) {
+    return facts.of(group, Value.class).stream()
+        .filter(it -> it.fact().attribute() == Attribute.URL)
+        .allMatch(it -> Url.parse(it.fact().value()).isSound(this));
   }
 
   private Truth shows(String target) {
@@ -96,7 +207,7 @@ public final class View {
     members
         .forEach((member, stored) -> {
           Truth counts = stored.and(ends.hasEnded(group, member, hour).not());
-          counts = tree.isLive(member) ? counts : counts.and(Truth.MAYBE);
+          counts = tree.isLive(member) ? counts : Truth.MAYBE;
           for (Map.Entry<Integer, Truth> end : ends.of(group, member).entrySet()) {
             String value = end.getKey() + "@" + member;
             cells.put(value, Cell.sure(value).onlyIf(counts.and(end.getValue())));

@@ -1,5 +1,12 @@
 package dev.ratchet.reference.play;
 
+import dev.ratchet.reference.route.Histories;
+import dev.ratchet.reference.route.ReadOnlyCopy;
+import com.unboundid.ldap.sdk.LDAPRequest;
+import dev.ratchet.reference.model.Handles;
+import dev.ratchet.reference.model.View;
+import dev.ratchet.reference.route.Readers;
+import dev.ratchet.reference.route.Sessions;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPResult;
@@ -48,8 +55,6 @@ final class Play implements AutoCloseable {
   /** Longer than any server leaves a chore to another. */
   private static final Duration STEP = Duration.ofSeconds(5);
 
-  private static final Set<String> LOCAL = Set.of("uSNChanged", "modifyTimestamp", "whenChanged");
-
   /** After it, each server has every write. */
   private static final List<Step> HEAL = Step.parseAll("a pull b\na pull c\nb pull a\nc pull b");
 
@@ -69,7 +74,7 @@ final class Play implements AutoCloseable {
       throws IOException, LDAPException {
     this.style = style;
     this.agreed = agreed;
-    routes = List.of(new Filters(), new Polls(), new Feeds(), new Exports(folder));
+    routes = List.of(new Filters(true), new Polls(), new Feeds(), new Exports(folder), new Readers(), new Sessions(), new Histories(folder), new ReadOnlyCopy(new Server(founding.copyTo(folder.resolve("copy")), 8)));
     for (String name : Model.SERVERS) {
       servers.put(name, new Server(founding.copyTo(folder.resolve(name)), servers.size() + 1));
       admins.put(name, Client.administrator(servers.get(name).address()));
@@ -95,7 +100,7 @@ final class Play implements AutoCloseable {
 
   private void take(Step step, Step next) throws Exception {
     Server server = servers.get(step.server());
-    Requests requests = new Requests(model.view(step.server()).tree, uuids);
+    View before = model.view(step.server());
     OptionalInt expected = model.take(step);
     Instant hour = Texts.START.plus(Duration.ofHours(model.view(step.server()).hour));
     now = (hour.isAfter(now) ? hour : now).plus(STEP);
@@ -103,12 +108,14 @@ final class Play implements AutoCloseable {
     switch (step.verb()) {
       case "wait" -> {}
       case "pull" -> {
-        boolean mayHold = next.server().equals(step.server()) && isUpdate(next);
+        boolean mayHold = next.server().equals(step.server()) && isPlainUpdate(next)
+            // A rule counts only once it shows.
+            && model.view(step.server()).configuration() == before.configuration();
         held = style.pull(step, server, servers.get(step.subject()), mayHold);
       }
       default -> {
         if (expected.isPresent()) {
-          request(step, requests, expected.getAsInt());
+          request(step, before, expected.getAsInt());
         }
         held = false;
         server.core().release();
@@ -124,17 +131,18 @@ final class Play implements AutoCloseable {
     }
   }
 
-  private static boolean isUpdate(Step step) {
-    return Set.of("add", "modify", "rename", "delete").contains(step.verb());
+  private static boolean isPlainUpdate(Step step) {
+    return step.author().equals(Handles.ADMIN) && Set.of("add", "modify", "rename", "delete").contains(step.verb());
   }
 
-  private void request(Step step, Requests requests, int expected) throws Exception {
+  private void request(Step step, View view, int expected) throws Exception {
+    Requests requests = new Requests(view.tree, uuids);
     Callable<LDAPResult> send =
         () ->
             switch (step.verb()) {
               case "bind" -> bind(step, requests);
               case "undelete" -> undelete(step);
-              default -> admins.get(step.server()).send(requests.update(step));
+              default -> update(step, view, requests.update(step));
             };
     LDAPResult result = held ? sendBehindTail(step, send) : send.call();
     if (result.getResultCode().intValue() != expected) {
@@ -158,6 +166,15 @@ final class Play implements AutoCloseable {
     return answer.get().getResultCode().equals(ResultCode.SUCCESS) ? answer.get() : send.call();
   }
 
+  private LDAPResult update(Step step, View view, LDAPRequest request) throws LDAPException {
+    if (step.author().equals(Handles.ADMIN)) {
+      return admins.get(step.server()).send(request);
+    }
+    try (Client client = Client.as(step.author(), view, uuids, servers.get(step.server()))) {
+      return client.send(request);
+    }
+  }
+
   private LDAPResult bind(Step step, Requests requests) throws LDAPException {
     try (Client client = new Client(servers.get(step.server()).address())) {
       return client.send(new SimpleBindRequest(requests.dn(step.subject()), step.words().get(1)));
@@ -172,7 +189,7 @@ final class Play implements AutoCloseable {
       throw new Mismatch("bin", "lacks " + step.subject());
     }
     ParsedWrite undelete = new ParsedWrite.Undelete(item.dn(), item.id());
-    WriteResult result = security.write(security.operator(), undelete, WriteOptions.NONE).join();
+    WriteResult result = security.write(server.administrator(), undelete, WriteOptions.NONE).join();
     return new LDAPException(result.code(), result.message()).toLDAPResult();
   }
 
@@ -189,11 +206,11 @@ final class Play implements AutoCloseable {
     Client admin = admins.get(name);
     List<Entry> entries = new ArrayList<>(admin.search(Tree.BASE_DN, Client.ANY, "*", "+"));
     entries.addAll(admin.search("cn=config", Client.ANY, "*", "+"));
-    Set<String> lines = Sight.without(LOCAL, uuids.lines(entries));
-    Mismatch.requireNone("search", new Expected(model.view(name)).faultsOf(lines));
+    Set<String> lines = Sight.without(Sight.LOCAL, uuids.lines(entries));
+    Mismatch.requireNone("search", new Expected(model.view(name), Handles.ADMIN).faultsOf(lines));
     Mismatch.requireEqual(
         "agreement", agreed.computeIfAbsent(model.position(name), _ -> lines), lines);
-    Sight sight = new Sight(name, servers.get(name), admin, model.view(name), uuids, entries);
+    Sight sight = new Sight(name, servers.get(name), admin, model, uuids, entries);
     for (Route route : routes) {
       Dice dice = style.dice(step, route.getClass().getSimpleName());
       if (style.number() == 0 || dice.oneIn(3)) {
@@ -204,6 +221,7 @@ final class Play implements AutoCloseable {
 
   @Override
   public void close() {
+    routes.forEach(Route::close);
     admins.values().forEach(Client::close);
     servers.values().forEach(Server::close);
   }

@@ -20,7 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** An export must hold what a search shows, and import to a directory that shows the same. */
 public record Exports(Path scratch) implements Route {
@@ -39,7 +39,7 @@ public record Exports(Path scratch) implements Route {
     }
     Set<String> searched = modelled(sight, sight.inBase());
     List<Entry> exported = read(ldif);
-    Mismatch.requireEqual("export", Sight.without(DERIVED, searched), modelled(sight, exported));
+    Mismatch.requireEqual("export", Sight.without(DERIVED, judged(sight.storedLines(sight.inBase()))), modelled(sight, exported));
     if (dice.oneIn(6)) {
       Founding.importInto(folder.resolve("store"), ldif);
       try (Server copy = new Server(folder.resolve("store"), 9);
@@ -63,8 +63,10 @@ public record Exports(Path scratch) implements Route {
   }
 
   private static Set<String> modelled(Sight sight, List<? extends Entry> entries) {
-    Set<String> lines = new TreeSet<>(sight.uuids().lines(entries));
-    lines.removeIf(line -> !Expected.isJudged(line));
-    return lines;
+    return judged(sight.uuids().lines(entries));
+  }
+
+  private static Set<String> judged(Set<String> lines) {
+    return lines.stream().filter(Expected::isJudged).collect(Collectors.toSet());
   }
 }

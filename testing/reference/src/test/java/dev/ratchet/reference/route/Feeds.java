@@ -1,5 +1,11 @@
 package dev.ratchet.reference.route;
 
+import dev.ratchet.reference.model.SignIns;
+import dev.ratchet.reference.model.Expected;
+import dev.ratchet.reference.model.Handles;
+import dev.ratchet.reference.model.Attribute;
+import dev.ratchet.reference.model.Cell;
+import dev.ratchet.reference.model.Truth;
 import com.unboundid.asn1.ASN1OctetString;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
@@ -38,32 +44,43 @@ public final class Feeds implements Route {
     "*", "entryUUID", "ratchetMemberEnd", "nsAccountLock", "pwdEndTime", "pwdStartTime"
   };
 
-  /** The feed leaves it out for some barred accounts. */
-  private static final Set<String> UNJUDGED = Set.of("userPassword");
-
   private static final List<String> FILTERS =
       List.of(
           "(objectClass=*)",
-          "(|(description=x)(member=*)(uid=ann))",
+          "(|(description=x)(uniqueMember=*)(uid=ann))",
           "(|(memberOf=cn=nurses,o=h)(manager=uid=ann,ou=icu,o=h))");
 
   private final Map<String, Copy> copies = new HashMap<>();
 
   @Override
   public void check(Sight sight, Dice dice) throws LDAPException {
+    check(sight, dice, false);
+  }
+
+  void check(Sight sight, Dice dice, boolean delegate) throws LDAPException {
     Filter filter = dice.oneIn(2) ? Client.ANY : Filter.create(dice.pick(FILTERS));
     boolean roams = dice.oneIn(3);
     Copy copy = copies.computeIfAbsent((roams ? "" : sight.name()) + filter, _ -> new Copy());
-    LDAPResult result = copy.refresh(sight.admin(), filter);
+    LDAPResult result = copy.refresh(sight.client(), filter);
     if (result.getResultCode().equals(ResultCode.SUCCESS)) {
-      var searched = sight.admin().search(Tree.BASE_DN, filter, ATTRIBUTES);
+      var searched = sight.client().search(Tree.BASE_DN, filter, ATTRIBUTES);
       Mismatch.requireEqual(
           "feed",
-          Sight.without(UNJUDGED, sight.uuids().lines(searched)),
-          Sight.without(UNJUDGED, sight.uuids().lines(copy.entries.values())));
+          judged(sight, sight.storedLines(searched), delegate),
+          judged(sight, sight.uuids().lines(copy.entries.values()), delegate));
     } else if (!roams || !result.getResultCode().equals(ResultCode.BUSY)) {
       throw new Mismatch("feed", result.toString());
     }
+  }
+
+  /** The feed sends nothing when only time passes, and otherwise the hashes that a search shows. */
+  private static Set<String> judged(Sight sight, Set<String> lines, boolean delegate) {
+    lines.removeIf(line ->
+        delegate
+            && Expected.attributeOf(line).equals("userPassword")
+            && Handles.isNumbered(Expected.entryOf(line))
+            && new SignIns(sight.view(), Expected.entryOf(line)).dependsOnTime());
+    return lines;
   }
 
   /** A consumer as RFC 4533 describes it. */

@@ -50,8 +50,18 @@ public final class Filters implements Route {
 
   private record Held(String dn, Term term) {}
 
-  private final List<Term> everSeen = new ArrayList<>();
+  private final Set<Term> everSeen = new LinkedHashSet<>();
+  private final boolean negates;
   private Set<Held> last = Set.of();
+
+  public Filters(boolean byAdministrator) {
+    negates = byAdministrator;
+  }
+
+  /** Values that the client may not see must find nothing. */
+  void learn(List<Entry> entries) {
+    heldIn(entries).forEach(held -> everSeen.add(held.term));
+  }
 
   @Override
   public void check(Sight sight, Dice dice) throws LDAPException {
@@ -63,11 +73,11 @@ public final class Filters implements Route {
             .distinct()
             .toList();
     last = now;
-    changed.stream().filter(term -> !everSeen.contains(term)).forEach(everSeen::add);
+    learn(sight.inBase());
     for (Term term : changed.isEmpty() ? changed : dice.some(changed, 1 + changed.size() / 6)) {
       check(sight, term, dice);
     }
-    check(sight, dice.pick(everSeen), dice);
+    check(sight, dice.pick(List.copyOf(everSeen)), dice);
   }
 
   private static Set<Held> heldIn(List<Entry> entries) {
@@ -83,15 +93,19 @@ public final class Filters implements Route {
     return held;
   }
 
-  private static void check(Sight sight, Term term, Dice dice) throws LDAPException {
+  private void check(Sight sight, Term term, Dice dice) throws LDAPException {
     Filter equal = Filter.createEqualityFilter(term.attribute, term.value);
     search(sight, Tree.BASE_DN, SearchScope.SUB, equal, term::matches);
     Entry some = dice.pick(sight.inBase());
     SearchScope scope = dice.pick(List.of(SearchScope.values()));
     switch (dice.below(4)) {
-      case 0 ->
+      case 0 -> {
+        // A negated term on what is hidden matches nothing.
+        if (negates) {
           search(
               sight, some.getDN(), scope, Filter.createNOTFilter(equal), it -> !term.matches(it));
+        }
+      }
       case 1 ->
           search(
               sight,
@@ -102,7 +116,7 @@ public final class Filters implements Route {
       case 2 -> compare(sight, some, term);
       default -> search(sight, some.getDN(), scope, equal, term::matches);
     }
-    if (term.attribute.equals("memberOf")) {
+    if (term.attribute.equals("memberOf") && negates) {
       Filter chain = Filter.createExtensibleMatchFilter("memberOf", IN_CHAIN, false, term.value);
       search(sight, Tree.BASE_DN, SearchScope.SUB, chain, it -> isWithin(sight, it, term));
     }
@@ -130,7 +144,7 @@ public final class Filters implements Route {
         expected.add(entry);
       }
     }
-    var found = sight.admin().connection.search(base, scope, filter, "1.1").getSearchEntries();
+    var found = sight.client().connection.search(base, scope, filter, "1.1").getSearchEntries();
     String prefix = "%s %s %s: ".formatted(base, scope.getName(), filter);
     Mismatch.requireEqual("filter", names(sight, prefix, expected), names(sight, prefix, found));
   }
@@ -143,7 +157,7 @@ public final class Filters implements Route {
 
   private static void compare(Sight sight, Entry entry, Term term) {
     var request = new CompareRequest(entry.getDN(), term.attribute, term.value);
-    ResultCode code = sight.admin().send(request).getResultCode();
+    ResultCode code = sight.client().send(request).getResultCode();
     if (code.equals(ResultCode.COMPARE_TRUE) != term.matches(entry)) {
       throw new Mismatch("compare", sight.uuids().toModel(request + " got " + code));
     }

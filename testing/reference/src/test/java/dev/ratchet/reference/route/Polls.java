@@ -22,7 +22,7 @@ public final class Polls implements Route {
 
   @Override
   public void check(Sight sight, Dice dice) throws LDAPException {
-    Entry root = sight.admin().connection.getEntry("", "highestCommittedUSN");
+    Entry root = sight.client().connection.getEntry("", "highestCommittedUSN");
     Map<String, Set<String>> entries = new HashMap<>();
     for (Entry entry : sight.inBase()) {
       Set<String> lines = sight.uuids().lines(List.of(entry));
@@ -40,7 +40,7 @@ public final class Polls implements Route {
       throws LDAPException {
     Filter filter = Filter.createGreaterOrEqualFilter(attribute, from);
     Set<String> found =
-        sight.admin().search(Tree.BASE_DN, filter, "entryUUID").stream()
+        sight.client().search(Tree.BASE_DN, filter, "entryUUID").stream()
             .map(sight.uuids()::handle)
             .collect(Collectors.toSet());
     now.entries.forEach((handle, lines) -> {

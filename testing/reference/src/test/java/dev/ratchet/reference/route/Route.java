@@ -6,4 +6,6 @@ import dev.ratchet.reference.draw.Dice;
 public interface Route {
   /** Throws a {@code Mismatch} for a wrong answer. */
   void check(Sight sight, Dice dice) throws Exception;
+
+  default void close() {}
 }

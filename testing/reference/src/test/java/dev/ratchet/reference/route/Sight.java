@@ -1,5 +1,9 @@
 package dev.ratchet.reference.route;
 
+import dev.ratchet.reference.model.Model;
+import dev.ratchet.reference.model.Deed;
+import java.util.Collection;
+import dev.ratchet.reference.model.Handles.Kind;
 import dev.ratchet.reference.model.Expected;
 import com.unboundid.ldap.sdk.Entry;
 import dev.ratchet.reference.model.Tree;
@@ -19,11 +23,29 @@ import java.util.stream.Collectors;
  * @param entries what a search of everything gave, which the model has accepted
  */
 public record Sight(
-    String name, Server server, Client admin, View view, Uuids uuids, List<Entry> entries) {
+    String name, Server server, Client client, Model model, Uuids uuids, List<Entry> entries) {
+  /** They differ from server to server. */
+  public static final Set<String> LOCAL = Set.of("uSNChanged", "modifyTimestamp", "whenChanged");
+
+  View view() {
+    return model.view(name);
+  }
+
+  List<Deed> deeds() {
+    return model.deeds(name);
+  }
 
   /** Without cn=config. */
   List<Entry> inBase() {
     return entries.stream().filter(entry -> entry.getDN().endsWith(Tree.BASE_DN)).toList();
+  }
+
+  /** As copies have them, without the members that URLs find. */
+  Set<String> storedLines(Collection<? extends Entry> some) {
+    Set<String> lines = uuids.lines(some);
+    lines.removeIf(line ->
+        Kind.DYNAMIC_GROUP.has(Expected.entryOf(line)) && Expected.attributeOf(line).equals("member"));
+    return lines;
   }
 
   public static Set<String> without(Set<String> attributes, Set<String> lines) {

@@ -1,5 +1,9 @@
 package dev.ratchet.reference.server;
 
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SimpleBindRequest;
+import dev.ratchet.reference.model.SignIns;
+import dev.ratchet.reference.model.View;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPConnectionOptions;
@@ -28,6 +32,20 @@ public final class Client implements AutoCloseable {
   public static Client administrator(InetSocketAddress server) throws LDAPException {
     Client client = new Client(server);
     client.connection.bind("cn=admin," + Tree.BASE_DN, Founding.ADMIN_PASSWORD);
+    return client;
+  }
+
+  /** Signed in with a password that the model expects to work. */
+  public static Client as(String account, View view, Uuids uuids, Server server)
+      throws LDAPException {
+    Client client = new Client(server.address());
+    String password = new SignIns(view, account).password().orElseThrow();
+    String dn = uuids.toProduct(view.tree.dn(account));
+    LDAPResult result = client.send(new SimpleBindRequest(dn, password));
+    if (!result.getResultCode().equals(ResultCode.SUCCESS)) {
+      client.close();
+      throw new Mismatch("bind", account + " with " + password + " got " + result);
+    }
     return client;
   }
 

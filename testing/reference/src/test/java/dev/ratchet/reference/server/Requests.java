@@ -37,6 +37,12 @@ public record Requests(Tree tree, Uuids uuids) {
           case "add" -> new AddRequest(entry(step));
           case "modify" -> new ModifyRequest(dn(step.subject()), modifications(step));
           case "delete" -> new DeleteRequest(dn(step.subject()));
+          case "define" -> new ModifyRequest("cn=schema", definition(step));
+          case "index" ->
+              new ModifyRequest(
+                  "cn=indexes,cn=config",
+                  new Modification(
+                      ModificationType.REPLACE, "ratchetIndex", step.subject() + " eq"));
           default -> {
             Name to = Name.parse(step.words().get(1));
             yield new ModifyDNRequest(
@@ -58,6 +64,16 @@ public record Requests(Tree tree, Uuids uuids) {
       request.addControl(new AssertionRequestControl(Filter.createANDFilter(terms)));
     }
     return request;
+  }
+
+  private static Modification definition(Step step) {
+    return new Modification(
+        ModificationType.REPLACE,
+        "attributeTypes",
+        "( 1.3.6.1.4.1.32473.1 NAME ( '%s' ) SUP name %s)"
+            .formatted(
+                step.subject().replace("|", "' '"),
+                step.says("exact") ? "EQUALITY caseExactMatch " : ""));
   }
 
   Entry entry(Step add) {

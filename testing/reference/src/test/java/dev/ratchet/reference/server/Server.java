@@ -1,5 +1,8 @@
 package dev.ratchet.reference.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.ratchet.security.policy.Caller;
+import dev.ratchet.reference.model.Tree;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.fixture.Blocks;
@@ -82,6 +85,11 @@ public final class Server implements AutoCloseable {
 
   public Security security() {
     return security;
+  }
+
+  public Caller administrator() {
+    byte[] password = Founding.ADMIN_PASSWORD.getBytes(UTF_8);
+    return security.bind("cn=admin," + Tree.BASE_DN, password, "127.0.0.1").join().caller();
   }
 
   public InetSocketAddress address() {

@@ -1,5 +1,7 @@
 package dev.ratchet.reference.server;
 
+import static dev.ratchet.reference.model.Attribute.ALIAS;
+import static dev.ratchet.reference.model.Attribute.WARD;
 import com.unboundid.ldap.sdk.Attribute;
 import com.unboundid.ldap.sdk.Entry;
 import dev.ratchet.reference.model.Expected;
@@ -53,8 +55,9 @@ public final class Uuids {
       String handle = handle(entry);
       addOnce(lines, Expected.line(handle, "dn", toModel(entry.getDN())));
       for (Attribute attribute : entry.getAttributes()) {
+        String name = attribute.getName().equals(ALIAS) ? WARD.ldapName : attribute.getName();
         for (String value : attribute.getValues()) {
-          addOnce(lines, Expected.line(handle, attribute.getName(), toModel(value)));
+          addOnce(lines, Expected.line(handle, name, toModel(value)));
         }
       }
     }

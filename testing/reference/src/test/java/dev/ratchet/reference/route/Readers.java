@@ -1,0 +1,52 @@
+package dev.ratchet.reference.route;
+
+import dev.ratchet.reference.model.Rights;
+import dev.ratchet.reference.model.Truth;
+import com.unboundid.ldap.sdk.Entry;
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.reference.draw.Dice;
+import dev.ratchet.reference.model.Expected;
+import dev.ratchet.reference.model.Handles.Kind;
+import dev.ratchet.reference.model.SignIns;
+import dev.ratchet.reference.model.Tree;
+import dev.ratchet.reference.model.View;
+import dev.ratchet.reference.server.Client;
+import dev.ratchet.reference.server.Mismatch;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** People sign in, and see by search, filters and the feed just what the rules show them. */
+public final class Readers implements Route {
+  private final Filters filters = new Filters(false);
+  private final Map<String, Feeds> feeds = new HashMap<>();
+
+  @Override
+  public void check(Sight sight, Dice dice) throws LDAPException {
+    View view = sight.view();
+    List<String> people =
+        view.all(Kind.PERSON).stream()
+            .filter(person -> new SignIns(view, person).password().isPresent())
+            .toList();
+    if (people.isEmpty() || (view.all(Kind.READ_RULE).isEmpty() && view.all(Kind.ACCESS_RULE).isEmpty() && !dice.oneIn(8))) {
+      return;
+    }
+    String reader = dice.pick(people);
+    try (Client client = Client.as(reader, view, sight.uuids(), sight.server())) {
+      List<Entry> entries = List.copyOf(client.search(Tree.BASE_DN, Client.ANY, "*", "+"));
+      List<String> faults = new Expected(view, reader).faultsOf(sight.uuids().lines(entries));
+      Mismatch.requireNone(
+          "reader " + reader, faults.stream().filter(fault -> !isOfConfig(view, fault)).toList());
+      Sight own = new Sight(sight.name(), sight.server(), client, sight.model(), sight.uuids(), entries);
+      filters.learn(sight.inBase());
+      filters.check(own, dice);
+      boolean delegate = new Rights(view, reader).isAdministrator() == Truth.NO;
+      feeds.computeIfAbsent(reader, _ -> new Feeds()).check(own, dice, delegate);
+    }
+  }
+
+  /** The search was of the base alone. */
+  private static boolean isOfConfig(View view, String fault) {
+    return fault.startsWith("lacks") && view.tree.dn(fault.split(" ", 3)[1]).endsWith("cn=config");
+  }
+}
