@@ -140,8 +140,14 @@ class ReadRuleTest {
   }
 
   @Test
-  void aScopeIsRenamedOnlyOnceItsRuleFollows() {
-    server.save(rule("bob", "ratchetScope: " + BOB));
+  void aScopeFollowsItsEntry() {
+    server.save(rule("bob", "ratchetScope: " + BOB), rename(ICU, "ou=ward", null));
+    assertThat(shown(cat, "uid=bob,ou=ward,o=h")).isEmpty();
+  }
+
+  @Test
+  void aNamesakeOfAScopeIsRenamedOnlyOnceItsRuleFollows() {
+    server.save(rule("bob", "ratchetScope: " + BOB), delete(BOB), person(BOB));
     assertThat(server.code(rename(ICU, "ou=ward", null))).isEqualTo(53);
     server.save(
         modify("cn=bob,cn=config", "add: ratchetScope|ratchetScope: uid=bob,ou=ward,o=h"),

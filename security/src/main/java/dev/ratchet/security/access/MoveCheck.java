@@ -42,11 +42,12 @@ record MoveCheck(Entry target, Entry parent, Dn newDn, Rights rights, Directory 
     }
   }
 
-  /** A namesake of a scope is hidden only by its name, and so is all until every server is new. */
+  /** A namesake of a scope is hidden only by its name. The scope's own entry needs none. */
   private void requireNewNames(ReadRule rule) throws Refusal {
     Dn from = Scopes.writtenName(target.place());
     for (Scopes.Top top : rule.scopes().tops()) {
-      if (top.name().isWithin(from) && (top.awaited() || directory.get(top.name()) != null)) {
+      boolean hasNamesake = directory.get(top.name()) instanceof Entry it && it.id() != top.id();
+      if (top.name().isWithin(from) && (top.awaited() || hasNamesake)) {
         Dn moved = RdnRules.moved(top.name(), from, writtenNewDn());
         if (!rule.scopes().hasName(moved)) {
           throw Refusal.of(

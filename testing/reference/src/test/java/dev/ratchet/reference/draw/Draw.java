@@ -1,10 +1,10 @@
 package dev.ratchet.reference.draw;
 
-import dev.ratchet.reference.model.SignIns;
 import dev.ratchet.reference.model.Attribute;
 import dev.ratchet.reference.model.Handles;
 import dev.ratchet.reference.model.Handles.Kind;
 import dev.ratchet.reference.model.Model;
+import dev.ratchet.reference.model.SignIns;
 import dev.ratchet.reference.model.Step;
 import dev.ratchet.reference.model.View;
 import java.util.ArrayList;
@@ -25,7 +25,8 @@ public final class Draw {
   /** The one server that makes conditional writes. */
   private static final String OWNER = "a";
 
-  private static final List<Kind> KINDS = List.of(Kind.PERSON, Kind.UNIT, Kind.GROUP, Kind.DYNAMIC_GROUP);
+  private static final List<Kind> KINDS =
+      List.of(Kind.PERSON, Kind.UNIT, Kind.GROUP, Kind.DYNAMIC_GROUP);
 
   private static final List<Kind> RULES =
       List.of(Kind.UNIQUE_RULE, Kind.ACCESS_RULE, Kind.READ_RULE, Kind.POLICY);
@@ -43,8 +44,7 @@ public final class Draw {
 
   private Draw(long seed) {
     dice = new Dice(seed);
-    verbs.addAll(
-        dice.some(List.of("add", "modify", "rename", "delete", "undelete", "bind"), 2));
+    verbs.addAll(dice.some(List.of("add", "modify", "rename", "delete", "undelete", "bind"), 2));
     rules = dice.oneIn(2) ? dice.some(RULES, 4) : List.of();
     attributes =
         new ArrayList<>(
@@ -160,7 +160,10 @@ public final class Draw {
       words.add(draw.edit(dice.pick(among), conditional));
     } while (dice.oneIn(4));
     Attribute read = dice.pick(among);
-    if (conditional && dice.oneIn(5) && read.syntax != Attribute.Syntax.END && read != Attribute.URL) {
+    if (conditional
+        && dice.oneIn(5)
+        && read.syntax != Attribute.Syntax.END
+        && read != Attribute.URL) {
       words.add(draw.condition(read));
     }
     if (dice.oneIn(5)) {
@@ -182,11 +185,13 @@ public final class Draw {
           case UNIQUE_RULE ->
               " +ratchetAttribute=" + dice.pick(List.of("uid", "mail", "displayName", "uid|mail"));
           case ACCESS_RULE ->
-              dice.oneIn(5) ? " +ratchetRole=password-reader" + member :
-              " +ratchetRole="
-                  + dice.pick(List.of("administrator", "administrator", "help-desk", "personnel"))
-                  + member
-                  + (dice.oneIn(4) ? "" : scope);
+              dice.oneIn(5)
+                  ? " +ratchetRole=password-reader" + member
+                  : " +ratchetRole="
+                      + dice.pick(
+                          List.of("administrator", "administrator", "help-desk", "personnel"))
+                      + member
+                      + (dice.oneIn(4) ? "" : scope);
           case READ_RULE ->
               member
                   + scope

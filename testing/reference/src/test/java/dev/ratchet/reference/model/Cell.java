@@ -1,7 +1,7 @@
 package dev.ratchet.reference.model;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Whether an entry shows a value, and how that may be spelt. */
 public record Cell(Truth truth, List<String> spellings) {

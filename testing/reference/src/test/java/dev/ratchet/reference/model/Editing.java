@@ -1,7 +1,5 @@
 package dev.ratchet.reference.model;
 
-import java.util.Locale;
-import java.util.function.Predicate;
 import dev.ratchet.reference.model.Attribute.Merging;
 import dev.ratchet.reference.model.Fact.End;
 import dev.ratchet.reference.model.Fact.EndsCleared;
@@ -11,7 +9,9 @@ import dev.ratchet.reference.model.Fact.Wiped;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** One request's edits of one attribute, made in order on what its server shows. */
 final class Editing {

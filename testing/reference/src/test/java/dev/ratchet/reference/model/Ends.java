@@ -55,7 +55,8 @@ final class Ends {
   private boolean isRival(Said<Value> add, Write removal, End end) {
     boolean sameForm =
         add.fact().attribute() == Attribute.MEMBER && add.fact().value().equals(end.member());
-    return !add.write().saw(removal) && (add.write().isAfter(removal) || (!sameForm && !removal.saw(add.write())));
+    return !add.write().saw(removal)
+        && (add.write().isAfter(removal) || (!sameForm && !removal.saw(add.write())));
   }
 
   private List<Said<Value>> wordsOn(End end) {

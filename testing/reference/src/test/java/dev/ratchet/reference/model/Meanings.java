@@ -28,8 +28,8 @@ final class Meanings {
       facts
           .of(entry, Named.class)
           .forEach(it -> takes.add(new Take(it.write(), entry, it.fact().name())));
-      facts
-          .of(entry, Undeleted.class).stream().filter(it -> it.fact().claims())
+      facts.of(entry, Undeleted.class).stream()
+          .filter(it -> it.fact().claims())
           .forEach(it -> takes.add(new Take(it.write(), entry, it.fact().name())));
     }
     takes.sort(Comparator.comparingInt(take -> take.write.number()));

@@ -31,9 +31,7 @@ public final class Rights {
 
   /** For a group, whether a role is held through it. */
   public Truth holdsRole() {
-    return view.all(Kind.ACCESS_RULE).stream()
-        .map(this::holds)
-        .reduce(Truth.NO, Truth::or);
+    return view.all(Kind.ACCESS_RULE).stream().map(this::holds).reduce(Truth.NO, Truth::or);
   }
 
   Truth readsPasswords() {
@@ -71,7 +69,8 @@ public final class Rights {
     Undecided.unless(!step.verb().equals("modify") || covers(place, "administrator"));
     refuseUnless(covers(place, "administrator") && covers(parent, "administrator"));
     if (!step.verb().equals("add")) {
-      List<String> reached = step.verb().equals("modify") ? List.of(entry) : view.tree.subtree(entry);
+      List<String> reached =
+          step.verb().equals("modify") ? List.of(entry) : view.tree.subtree(entry);
       refuseUnless(reached.stream().noneMatch(this::isProtected));
     }
     Undecided.unless(!moves && PLAIN.containsAll(edited) && view.all(Kind.POLICY).isEmpty());
@@ -91,7 +90,9 @@ public final class Rights {
   private boolean isProtected(String entry) {
     boolean holder = new Rights(view, entry).holdsRole().holds();
     Undecided.unless(
-        holder || view.all(Kind.ACCESS_RULE).stream().noneMatch(it -> view.reaches(it, entry).holds()));
+        holder
+            || view.all(Kind.ACCESS_RULE).stream()
+                .noneMatch(it -> view.reaches(it, entry).holds()));
     return holder;
   }
 

@@ -1,12 +1,12 @@
 package dev.ratchet.reference.model;
 
-import java.util.Set;
 import dev.ratchet.reference.model.Fact.Deleted;
-import dev.ratchet.reference.model.Fact.Wiped;
 import dev.ratchet.reference.model.Fact.Value;
+import dev.ratchet.reference.model.Fact.Wiped;
 import dev.ratchet.reference.model.Handles.Kind;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Who can sign in. */
 public record SignIns(View view, String account) {
@@ -69,8 +69,7 @@ public record SignIns(View view, String account) {
 
   /** Whether a read-only server for that group gets its passwords. Time alone may act late. */
   public Truth isHeldFor(String group) {
-    boolean timed =
-        dependsOnTime() || view.tree.entries().stream().anyMatch(view::hasHadEnds);
+    boolean timed = dependsOnTime() || view.tree.entries().stream().anyMatch(view::hasHadEnds);
     Truth member = view.admits(group, account);
     Truth powerless = new Rights(view, account).holdsRole().not();
     Truth held = member.and(powerless).and(isShutOut().not());
@@ -79,7 +78,10 @@ public record SignIns(View view, String account) {
 
   /** Whether a password reader sees its passwords. */
   Truth showsHashes() {
-    return isBarred().not().and(hasPolicy().not().or(Truth.MAYBE)).and(new Rights(view, account).holdsRole().not());
+    return isBarred()
+        .not()
+        .and(hasPolicy().not().or(Truth.MAYBE))
+        .and(new Rights(view, account).holdsRole().not());
   }
 
   public Truth isBarred() {

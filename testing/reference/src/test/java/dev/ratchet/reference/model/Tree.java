@@ -1,6 +1,5 @@
 package dev.ratchet.reference.model;
 
-import java.util.stream.Collectors;
 import static dev.ratchet.reference.model.Handles.LOST_AND_FOUND;
 
 import dev.ratchet.reference.model.Fact.Deleted;
@@ -10,10 +9,11 @@ import dev.ratchet.reference.model.Fact.Undeleted;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Which entries a server shows, and under what names. */
@@ -89,15 +89,17 @@ public final class Tree {
   }
 
   private Claim claim(String entry) {
-    return claims.computeIfAbsent(entry, _ -> {
-      Said<Named> named = facts.of(entry, Named.class).getLast();
-      int write =
-          facts.of(entry, Undeleted.class).stream()
-              .filter(it -> it.fact().claims() && it.write().saw(named.write()))
-              .mapToInt(it -> it.write().number())
-              .reduce(named.write().number(), Math::max);
-      return new Claim(named.fact().name(), write);
-    });
+    return claims.computeIfAbsent(
+        entry,
+        _ -> {
+          Said<Named> named = facts.of(entry, Named.class).getLast();
+          int write =
+              facts.of(entry, Undeleted.class).stream()
+                  .filter(it -> it.fact().claims() && it.write().saw(named.write()))
+                  .mapToInt(it -> it.write().number())
+                  .reduce(named.write().number(), Math::max);
+          return new Claim(named.fact().name(), write);
+        });
   }
 
   public String dn(String entry) {

@@ -1,15 +1,15 @@
 package dev.ratchet.reference.model;
 
-import java.util.Locale;
-import java.util.function.BiFunction;
-import dev.ratchet.reference.model.Handles.Kind;
 import dev.ratchet.reference.model.Fact.Defined;
-import dev.ratchet.reference.model.Fact.Value;
 import dev.ratchet.reference.model.Fact.How;
+import dev.ratchet.reference.model.Fact.Value;
+import dev.ratchet.reference.model.Handles.Kind;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** What the administrator sees on a server that has certain writes, in a certain hour. */
@@ -122,7 +122,8 @@ public final class View {
   private Truth isTrusted(String group, String member) {
     List<Truth> byEachValue =
         facts.of(group, Value.class).stream()
-            .filter(it -> Attribute.MEMBERS.contains(it.fact().attribute()) && it.fact().isPresent())
+            .filter(
+                it -> Attribute.MEMBERS.contains(it.fact().attribute()) && it.fact().isPresent())
             .flatMap(it -> {
               Meanings.Meaning meaning = meanings.of(it.fact().value(), it.write());
               boolean older = meaning.since().stream().anyMatch(take -> take.saw(it.write()));
@@ -159,12 +160,13 @@ public final class View {
         .of(entry, attribute)
         .forEach((value, cell) -> cells.merge(key(attribute, value), cell, Cell::or));
     if (attribute == Attribute.MEMBER && Kind.DYNAMIC_GROUP.has(entry)) {
-      values(entry, Attribute.URL).forEach((url, cell) -> {
-        for (String other : tree.entries()) {
-          Truth found = cell.truth().and(Url.parse(url).finds(this, other));
-          cells.merge(other, Cell.sure(other).onlyIf(found), Cell::or);
-        }
-      });
+      values(entry, Attribute.URL)
+          .forEach((url, cell) -> {
+            for (String other : tree.entries()) {
+              Truth found = cell.truth().and(Url.parse(url).finds(this, other));
+              cells.merge(other, Cell.sure(other).onlyIf(found), Cell::or);
+            }
+          });
     }
     if (attribute == Attribute.URL && !hasSoundUrls(entry)) {
       cells.replaceAll((_, cell) -> cell.onlyIf(Truth.MAYBE));
@@ -204,17 +206,16 @@ public final class View {
     for (Attribute attribute : Attribute.MEMBERS) {
       values.of(group, attribute).forEach((it, cell) -> members.merge(it, cell.truth(), Truth::or));
     }
-    members
-        .forEach((member, stored) -> {
-          Truth counts = stored.and(ends.hasEnded(group, member, hour).not());
-          counts = tree.isLive(member) ? counts : Truth.MAYBE;
-          for (Map.Entry<Integer, Truth> end : ends.of(group, member).entrySet()) {
-            String value = end.getKey() + "@" + member;
-            cells.put(value, Cell.sure(value).onlyIf(counts.and(end.getValue())));
-            // The earliest counts, and a later one may show beside it.
-            counts = counts.and(Truth.MAYBE);
-          }
-        });
+    members.forEach((member, stored) -> {
+      Truth counts = stored.and(ends.hasEnded(group, member, hour).not());
+      counts = tree.isLive(member) ? counts : Truth.MAYBE;
+      for (Map.Entry<Integer, Truth> end : ends.of(group, member).entrySet()) {
+        String value = end.getKey() + "@" + member;
+        cells.put(value, Cell.sure(value).onlyIf(counts.and(end.getValue())));
+        // The earliest counts, and a later one may show beside it.
+        counts = counts.and(Truth.MAYBE);
+      }
+    });
     return cells;
   }
 }

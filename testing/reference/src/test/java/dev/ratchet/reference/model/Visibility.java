@@ -41,7 +41,9 @@ final class Visibility {
     Truth target =
         switch (attribute.syntax) {
           case ENTRY ->
-              Name.isOne(value) ? ofEntry(Name.parse(value).parent()).or(Truth.MAYBE) : ofEntry(value);
+              Name.isOne(value)
+                  ? ofEntry(Name.parse(value).parent()).or(Truth.MAYBE)
+                  : ofEntry(value);
           case END -> ofEntry(value.split("@", 2)[1]).or(Truth.MAYBE);
           default -> Truth.YES;
         };
@@ -60,7 +62,9 @@ final class Visibility {
   /** Whom a URL finds depends on what the account may read. */
   private Truth ofComputed(String entry, Attribute attribute) {
     boolean computed = Kind.DYNAMIC_GROUP.has(entry) && attribute == Attribute.MEMBER;
-    return computed && !view.all(Kind.READ_RULE).isEmpty() ? administrator.or(Truth.MAYBE) : Truth.YES;
+    return computed && !view.all(Kind.READ_RULE).isEmpty()
+        ? administrator.or(Truth.MAYBE)
+        : Truth.YES;
   }
 
   private List<String> rulesOn(List<String> attributes) {
@@ -76,7 +80,9 @@ final class Visibility {
             .map(rule -> view.admits(rule, account).or(covers(rule, entry).not()))
             .distinct()
             .toList();
-    return verdicts.isEmpty() ? Truth.YES : verdicts.size() == 1 ? verdicts.getFirst() : Truth.MAYBE;
+    return verdicts.isEmpty()
+        ? Truth.YES
+        : verdicts.size() == 1 ? verdicts.getFirst() : Truth.MAYBE;
   }
 
   /** A lost entry lies in every scope. A scope that is deleted goes on hiding its name. */

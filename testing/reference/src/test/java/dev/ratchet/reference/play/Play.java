@@ -1,29 +1,29 @@
 package dev.ratchet.reference.play;
 
-import dev.ratchet.reference.route.Histories;
-import dev.ratchet.reference.route.ReadOnlyCopy;
-import com.unboundid.ldap.sdk.LDAPRequest;
-import dev.ratchet.reference.model.Handles;
-import dev.ratchet.reference.model.View;
-import dev.ratchet.reference.route.Readers;
-import dev.ratchet.reference.route.Sessions;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.LDAPRequest;
 import com.unboundid.ldap.sdk.LDAPResult;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SimpleBindRequest;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.reference.draw.Dice;
 import dev.ratchet.reference.model.Expected;
+import dev.ratchet.reference.model.Handles;
 import dev.ratchet.reference.model.Model;
 import dev.ratchet.reference.model.Step;
 import dev.ratchet.reference.model.Texts;
 import dev.ratchet.reference.model.Tree;
+import dev.ratchet.reference.model.View;
 import dev.ratchet.reference.route.Exports;
 import dev.ratchet.reference.route.Feeds;
 import dev.ratchet.reference.route.Filters;
+import dev.ratchet.reference.route.Histories;
 import dev.ratchet.reference.route.Polls;
+import dev.ratchet.reference.route.ReadOnlyCopy;
+import dev.ratchet.reference.route.Readers;
 import dev.ratchet.reference.route.Route;
+import dev.ratchet.reference.route.Sessions;
 import dev.ratchet.reference.route.Sight;
 import dev.ratchet.reference.server.Client;
 import dev.ratchet.reference.server.Founding;
@@ -74,7 +74,16 @@ final class Play implements AutoCloseable {
       throws IOException, LDAPException {
     this.style = style;
     this.agreed = agreed;
-    routes = List.of(new Filters(true), new Polls(), new Feeds(), new Exports(folder), new Readers(), new Sessions(), new Histories(folder), new ReadOnlyCopy(new Server(founding.copyTo(folder.resolve("copy")), 8)));
+    routes =
+        List.of(
+            new Filters(true),
+            new Polls(),
+            new Feeds(),
+            new Exports(folder),
+            new Readers(),
+            new Sessions(),
+            new Histories(folder),
+            new ReadOnlyCopy(new Server(founding.copyTo(folder.resolve("copy")), 8)));
     for (String name : Model.SERVERS) {
       servers.put(name, new Server(founding.copyTo(folder.resolve(name)), servers.size() + 1));
       admins.put(name, Client.administrator(servers.get(name).address()));
@@ -108,9 +117,7 @@ final class Play implements AutoCloseable {
     switch (step.verb()) {
       case "wait" -> {}
       case "pull" -> {
-        boolean mayHold = next.server().equals(step.server()) && isPlainUpdate(next)
-            // A rule counts only once it shows.
-            && model.view(step.server()).configuration() == before.configuration();
+        boolean mayHold = next.server().equals(step.server()) && mayPrecede(before, next);
         held = style.pull(step, server, servers.get(step.subject()), mayHold);
       }
       default -> {
@@ -131,8 +138,15 @@ final class Play implements AutoCloseable {
     }
   }
 
-  private static boolean isPlainUpdate(Step step) {
-    return step.author().equals(Handles.ADMIN) && Set.of("add", "modify", "rename", "delete").contains(step.verb());
+  /** Whether a request must do the same while the last pull is journaled and does not show yet. */
+  private boolean mayPrecede(View shown, Step request) {
+    View coming = model.view(request.server());
+    boolean mayNameLoser =
+        !request.edits().isEmpty() && coming.tree.entries().stream().anyMatch(coming.tree::isLoser);
+    return Set.of("add", "modify", "rename", "delete").contains(request.verb())
+        && request.author().equals(Handles.ADMIN)
+        && coming.configuration() == shown.configuration()
+        && !mayNameLoser;
   }
 
   private void request(Step step, View view, int expected) throws Exception {
@@ -146,7 +160,8 @@ final class Play implements AutoCloseable {
             };
     LDAPResult result = held ? sendBehindTail(step, send) : send.call();
     if (result.getResultCode().intValue() != expected) {
-      throw new Mismatch("result " + result.getResultCode(), "expected " + expected + ". " + result);
+      throw new Mismatch(
+          "result " + result.getResultCode(), "expected " + expected + ". " + result);
     }
     if (step.verb().equals("add") && expected == 0) {
       learn(step.server(), step.subject(), requests.newDn(step));

@@ -39,7 +39,10 @@ public record Exports(Path scratch) implements Route {
     }
     Set<String> searched = modelled(sight, sight.inBase());
     List<Entry> exported = read(ldif);
-    Mismatch.requireEqual("export", Sight.without(DERIVED, judged(sight.storedLines(sight.inBase()))), modelled(sight, exported));
+    Mismatch.requireEqual(
+        "export",
+        Sight.without(DERIVED, judged(sight.storedLines(sight.inBase()))),
+        modelled(sight, exported));
     if (dice.oneIn(6)) {
       Founding.importInto(folder.resolve("store"), ldif);
       try (Server copy = new Server(folder.resolve("store"), 9);

@@ -1,11 +1,5 @@
 package dev.ratchet.reference.route;
 
-import dev.ratchet.reference.model.SignIns;
-import dev.ratchet.reference.model.Expected;
-import dev.ratchet.reference.model.Handles;
-import dev.ratchet.reference.model.Attribute;
-import dev.ratchet.reference.model.Cell;
-import dev.ratchet.reference.model.Truth;
 import com.unboundid.asn1.ASN1OctetString;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
@@ -24,6 +18,9 @@ import com.unboundid.ldap.sdk.controls.ContentSyncRequestMode;
 import com.unboundid.ldap.sdk.controls.ContentSyncState;
 import com.unboundid.ldap.sdk.controls.ContentSyncStateControl;
 import dev.ratchet.reference.draw.Dice;
+import dev.ratchet.reference.model.Expected;
+import dev.ratchet.reference.model.Handles;
+import dev.ratchet.reference.model.SignIns;
 import dev.ratchet.reference.model.Tree;
 import dev.ratchet.reference.server.Client;
 import dev.ratchet.reference.server.Mismatch;

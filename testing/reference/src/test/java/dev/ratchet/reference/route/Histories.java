@@ -31,14 +31,16 @@ public record Histories(Path scratch) implements Route {
       return;
     }
     Directory directory = sight.server().directory();
-    List<Change> journal = sight.server().core().journal().stream().filter(it -> !it.control()).toList();
+    List<Change> journal =
+        sight.server().core().journal().stream().filter(it -> !it.control()).toList();
     try (HistoryStore store = new HistoryStore(Files.createTempDirectory(scratch, "history"))) {
       if (!journal.isEmpty()) {
         store.record(journal, journal.size(), directory.schema(), sight.server().core().format());
       }
       EventText text = new EventText(directory);
       Tree tree = sight.view().tree;
-      for (String entry : Stream.concat(tree.entries().stream(), tree.deleted().stream()).toList()) {
+      for (String entry :
+          Stream.concat(tree.entries().stream(), tree.deleted().stream()).toList()) {
         Query query = new Query(text.entry(sight.uuids().of(entry)), null, 0, Long.MAX_VALUE, "");
         List<ShownChange> shown =
             store.page(query).events().reversed().stream()

@@ -1,7 +1,5 @@
 package dev.ratchet.reference.route;
 
-import dev.ratchet.schema.Dn;
-import dev.ratchet.reference.model.Model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.Entry;
@@ -13,12 +11,14 @@ import dev.ratchet.readonly.source.FollowerSupply;
 import dev.ratchet.reference.draw.Dice;
 import dev.ratchet.reference.model.Expected;
 import dev.ratchet.reference.model.Handles.Kind;
+import dev.ratchet.reference.model.Model;
 import dev.ratchet.reference.model.SignIns;
 import dev.ratchet.reference.model.Tree;
 import dev.ratchet.reference.model.Truth;
 import dev.ratchet.reference.server.Client;
 import dev.ratchet.reference.server.Mismatch;
 import dev.ratchet.reference.server.Server;
+import dev.ratchet.schema.Dn;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;

@@ -1,14 +1,14 @@
 package dev.ratchet.reference.route;
 
-import dev.ratchet.reference.model.Rights;
-import dev.ratchet.reference.model.Truth;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.reference.draw.Dice;
 import dev.ratchet.reference.model.Expected;
 import dev.ratchet.reference.model.Handles.Kind;
+import dev.ratchet.reference.model.Rights;
 import dev.ratchet.reference.model.SignIns;
 import dev.ratchet.reference.model.Tree;
+import dev.ratchet.reference.model.Truth;
 import dev.ratchet.reference.model.View;
 import dev.ratchet.reference.server.Client;
 import dev.ratchet.reference.server.Mismatch;
@@ -28,7 +28,10 @@ public final class Readers implements Route {
         view.all(Kind.PERSON).stream()
             .filter(person -> new SignIns(view, person).password().isPresent())
             .toList();
-    if (people.isEmpty() || (view.all(Kind.READ_RULE).isEmpty() && view.all(Kind.ACCESS_RULE).isEmpty() && !dice.oneIn(8))) {
+    if (people.isEmpty()
+        || (view.all(Kind.READ_RULE).isEmpty()
+            && view.all(Kind.ACCESS_RULE).isEmpty()
+            && !dice.oneIn(8))) {
       return;
     }
     String reader = dice.pick(people);
@@ -37,7 +40,8 @@ public final class Readers implements Route {
       List<String> faults = new Expected(view, reader).faultsOf(sight.uuids().lines(entries));
       Mismatch.requireNone(
           "reader " + reader, faults.stream().filter(fault -> !isOfConfig(view, fault)).toList());
-      Sight own = new Sight(sight.name(), sight.server(), client, sight.model(), sight.uuids(), entries);
+      Sight own =
+          new Sight(sight.name(), sight.server(), client, sight.model(), sight.uuids(), entries);
       filters.learn(sight.inBase());
       filters.check(own, dice);
       boolean delegate = new Rights(view, reader).isAdministrator() == Truth.NO;

@@ -1,19 +1,19 @@
 package dev.ratchet.reference.route;
 
-import dev.ratchet.reference.model.Model;
-import dev.ratchet.reference.model.Deed;
-import java.util.Collection;
-import dev.ratchet.reference.model.Handles.Kind;
-import dev.ratchet.reference.model.Expected;
 import com.unboundid.ldap.sdk.Entry;
+import dev.ratchet.reference.model.Deed;
+import dev.ratchet.reference.model.Expected;
+import dev.ratchet.reference.model.Handles.Kind;
+import dev.ratchet.reference.model.Model;
 import dev.ratchet.reference.model.Tree;
 import dev.ratchet.reference.model.View;
 import dev.ratchet.reference.server.Client;
 import dev.ratchet.reference.server.Server;
 import dev.ratchet.reference.server.Uuids;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.LinkedHashSet;
 import java.util.stream.Collectors;
 
 /**
@@ -44,7 +44,8 @@ public record Sight(
   Set<String> storedLines(Collection<? extends Entry> some) {
     Set<String> lines = uuids.lines(some);
     lines.removeIf(line ->
-        Kind.DYNAMIC_GROUP.has(Expected.entryOf(line)) && Expected.attributeOf(line).equals("member"));
+        Kind.DYNAMIC_GROUP.has(Expected.entryOf(line))
+            && Expected.attributeOf(line).equals("member"));
     return lines;
   }
 

@@ -1,18 +1,18 @@
 package dev.ratchet.reference.server;
 
-import com.unboundid.ldap.sdk.ResultCode;
-import com.unboundid.ldap.sdk.SimpleBindRequest;
-import dev.ratchet.reference.model.SignIns;
-import dev.ratchet.reference.model.View;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPConnectionOptions;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPRequest;
 import com.unboundid.ldap.sdk.LDAPResult;
+import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
+import com.unboundid.ldap.sdk.SimpleBindRequest;
+import dev.ratchet.reference.model.SignIns;
 import dev.ratchet.reference.model.Tree;
+import dev.ratchet.reference.model.View;
 import java.net.InetSocketAddress;
 import java.util.List;
 

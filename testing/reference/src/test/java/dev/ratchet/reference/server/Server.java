@@ -1,8 +1,7 @@
 package dev.ratchet.reference.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.ratchet.security.policy.Caller;
-import dev.ratchet.reference.model.Tree;
+
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.fixture.Blocks;
@@ -14,9 +13,11 @@ import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.reference.model.Texts;
+import dev.ratchet.reference.model.Tree;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.hashing.SiteHelp;
+import dev.ratchet.security.policy.Caller;
 import dev.ratchet.store.StoreSettings;
 import dev.ratchet.write.MemberExpiry;
 import dev.ratchet.write.Pauses;

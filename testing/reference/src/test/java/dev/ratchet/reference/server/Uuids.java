@@ -2,15 +2,16 @@ package dev.ratchet.reference.server;
 
 import static dev.ratchet.reference.model.Attribute.ALIAS;
 import static dev.ratchet.reference.model.Attribute.WARD;
+
 import com.unboundid.ldap.sdk.Attribute;
 import com.unboundid.ldap.sdk.Entry;
 import dev.ratchet.reference.model.Expected;
 import dev.ratchet.reference.model.Handles;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.LinkedHashSet;
 import java.util.regex.Pattern;
 
 /** Translates between the handles of a history and the entryUUIDs of one play of it. */
