@@ -1,15 +1,19 @@
-# A new first name in a cut keeps replaced values
+# A new first name in a cut kept replaced values
 
 **Found** by a model that read the merge rules, and tried them on real servers. During a cut, one site gave an attribute a new first name and wrote a value. The other site's later replace left that value standing.
 
 **Cause.** A record keeps stamps by the first name that the writer knew, since a merge must not depend on the added schema. A read joins the values of both names.
 
-**Not fixed.** These were tried on paper.
+**Fix.** As an entry is read, a replace or a delete under one name ends the earlier values under another, if it was made after the attribute got that name (`RenamedAttribute`). We had thought that nothing stores that time. The removed definitions do: it is when the last one ended that had only one of the two names, and no later edit of the definition moves it. Nothing new is stored.
+
+The rule is off if each name has had a definition of its own, since those were two attributes, and their values are all kept.
 
 | Option | Why not |
 |---|---|
-| As an entry is read, let the latest replace under any name end the earlier values under the others | Two attributes that a definition has made one look the same. An upgrade would hide the saved values of one of them. |
-| The same, but only for a replace that came after the names were joined | This is exact, but nothing stores that time. A definition's stamp moves with each later edit of it, which would bring values back. Former definitions are forgotten in time, and imported names have none. It needs a lasting note in the schema, and the same rule for single removals. |
+| Give each attribute one stored name for life | This was the plan. But values that were written under the new name would vanish when the old one is dropped, or pass to a new attribute that takes it. The old name would have to be reserved for good, and every read would have to translate it. |
+| Keep the old first name until every server has seen the new one | It needs a chore and a stored note, and has the same fault for as long as a server is down. |
 | Go on writing under the name that the entry has | An entry that lacks the attribute has none, so the two sides still differ. |
 
-**Test.** The script of this name in `known-issues/merging`.
+**What stays.** The ended value is still stored. It shows again if the schema forgets its removed definitions, which takes 256 KiB of them, or if the attribute forgets its removals under the other name.
+
+**Tests.** `OtherNamesTest.aServerThatLacksTheNewNameEndsEarlierValuesUnderIt`, and the three after it.

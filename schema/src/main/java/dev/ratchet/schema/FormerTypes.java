@@ -1,5 +1,6 @@
 package dev.ratchet.schema;
 
+import java.util.OptionalLong;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.schema.AttributeTypeDefinition;
 import java.util.ArrayList;
@@ -102,6 +103,28 @@ public final class FormerTypes {
   /** The names and OIDs of the former definitions that had this one. */
   Stream<String> synonyms(String name) {
     return under(name).stream().flatMap(former -> namesAndOid(former.definition));
+  }
+
+  boolean wasFirstName(String name) {
+    return under(name).stream()
+        .anyMatch(former -> former.definition.getNameOrOID().equalsIgnoreCase(name));
+  }
+
+  /** See {@link Schema#addedAsName}. */
+  long addedAsName(String one, String other) {
+    OptionalLong alone = lastWithout(one, other);
+    OptionalLong otherAlone = lastWithout(other, one);
+    return forgottenMillis > 0 || alone.isPresent() == otherAlone.isPresent()
+        ? Long.MAX_VALUE
+        : alone.orElseGet(otherAlone::getAsLong);
+  }
+
+  /** When the last definition ended that had the name, and lacked the other. */
+  private OptionalLong lastWithout(String name, String other) {
+    return under(name).stream()
+        .filter(former -> namesAndOid(former.definition).noneMatch(other::equalsIgnoreCase))
+        .mapToLong(Former::untilMillis)
+        .max();
   }
 
   /**

@@ -173,6 +173,19 @@ public final class Schema {
             formerTypes.rules(List.of(name)));
   }
 
+  /** Whether records may hold the type's values under one of its aliases. */
+  public boolean hadOtherFirstName(AttributeType type) {
+    return type.names().stream().skip(1).anyMatch(formerTypes::wasFirstName);
+  }
+
+  /**
+   * For two names of one type, the time at which the attribute that had one got the other too.
+   * {@link Long#MAX_VALUE} if it has always had both, or if they may once have been two attributes.
+   */
+  public long addedAsName(String one, String other) {
+    return formerTypes.addedAsName(one, other);
+  }
+
   /** For a name or OID that has lost its definition, the types that now have a part of that. */
   public Stream<AttributeType> heirs(String name) {
     AttributeType type = type(name);

@@ -1,5 +1,7 @@
 package dev.ratchet.write;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.CAT;
@@ -54,6 +56,60 @@ class OtherNamesTest extends TwoStores {
     save(east, modify(ANN, "replace: tag|tag: 4"));
     assertMerged("tag", "2");
     assertThat(west.values(ANN, "tag")).containsExactly("4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "replace: badge|badge: 2, 2",
+    "delete: badge|-|add: badge|badge: 2, 2",
+    "add: badge|badge: ONE|-|delete: badge|badge: ONE, 0 also"
+  })
+  void aServerThatLacksTheNewNameEndsEarlierValuesUnderIt(String edit, String left)
+      throws Exception {
+    defined(TEXT, "badge: 0");
+    save(east, define("( 'tag' 'badge' )", TEXT), modify(BOB, "add: tag|tag: one|tag: also"));
+    save(west, modify(BOB, edit));
+    assertMerged("tag", left.split(" ", -1));
+    assertThat(east.start(modify(BOB, "replace: sn|sn: x"), ifTag("one")).join().saved()).isFalse();
+
+    save(east, define("( 'tag' 'badge' 'third' )", TEXT));
+    assertMerged("tag", left.split(" ", -1));
+    save(west, modify(BOB, "add: tag|tag: one"));
+    assertMerged("tag", (left + " one").split(" ", -1));
+  }
+
+  @Test
+  void aReplaceUnderTheNewNameEndsAnUnseenValueUnderTheOld() {
+    defined(TEXT, "badge: 0");
+    save(east, modify(BOB, "delete: badge"));
+    exchange();
+    save(west, modify(BOB, "add: badge|badge: unseen"));
+    save(east, define("( 'tag' 'badge' )", TEXT), modify(BOB, "replace: tag|tag: 1"));
+    save(west, modify(BOB, "add: badge|badge: later"));
+    assertMerged("tag", "1", "later");
+  }
+
+  @Test
+  void aLaterDeleteEndsASingleValueUnderEitherName() {
+    defined(TEXT + " SINGLE-VALUE", "badge: 0");
+    save(east, define("( 'tag' 'badge' )", TEXT + " SINGLE-VALUE"));
+    save(east, modify(BOB, "replace: tag|tag: 1"));
+    save(west, modify(BOB, "delete: badge"));
+    assertMerged("tag");
+  }
+
+  @Test
+  void twoAttributesThatAreMadeOneKeepAllTheirValues() {
+    defined(TEXT, "badge: 0");
+    String tag = "( 1.3.6.1.4.1.32473.2 NAME 'tag' EQUALITY " + TEXT + " )";
+    save(east, modify("cn=schema", "add: attributeTypes|attributeTypes: " + tag));
+    save(east, modify(BOB, "replace: tag|tag: 1"), modify(BOB, "replace: badge|badge: 2"));
+    save(east, define("( 'tag' 'badge' )", TEXT));
+    assertMerged("tag", "1", "2");
+  }
+
+  private static WriteOptions ifTag(String value) {
+    return WriteOptions.NONE.asserting(Filter.equals("tag", value)).needingOwner();
   }
 
   @Test

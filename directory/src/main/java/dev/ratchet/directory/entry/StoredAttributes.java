@@ -121,6 +121,9 @@ final class StoredAttributes {
         ShownValues.mend(all, entry.state(), entry.name(), entry.schema());
       }
       ShownValues.join(all, entry);
+      if (lookup.catalog().hasOwnAliases()) {
+        RenamedAttribute.mend(all, entry);
+      }
       if (has(all, StoredCopies::involves)) {
         new StoredCopies(all, entry.state()).mend();
       }

@@ -1,0 +1,137 @@
+package dev.ratchet.directory.entry;
+
+import dev.ratchet.directory.index.Catalog;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Schema;
+import dev.ratchet.state.AttributeState;
+import dev.ratchet.state.RemovedValues;
+import dev.ratchet.state.Spellings;
+import dev.ratchet.state.StampedValues;
+import dev.ratchet.state.change.Removals;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An attribute that a record holds under several names, because it got a new first name. A replace
+ * or a delete under one name also ends the earlier values under another, which its server may not
+ * have known.
+ */
+final class RenamedAttribute {
+  /** What the record holds under one name. The removals go by normal form. */
+  private record Part(
+      String name,
+      List<Map.Entry<byte[], Stamp>> values,
+      @Nullable Stamp replaced,
+      Map<ByteBuffer, Stamp> removed,
+      Removals condensed) {}
+
+  private final AttributeType type;
+  private final Schema schema;
+  private final List<Part> parts = new ArrayList<>(2);
+
+  private RenamedAttribute(AttributeType type, Schema schema) {
+    this.type = type;
+    this.schema = schema;
+  }
+
+  /** Takes the ended values out of attributes that {@link ShownValues#join} has made one. */
+  static void mend(List<Attribute> attributes, Entry entry) {
+    for (int at = attributes.size() - 1; at >= 0; at--) {
+      Attribute attribute = attributes.get(at);
+      AttributeType type = attribute.attr().type();
+      if (Catalog.hasOwnAliases(type) && entry.schema().hadOtherFirstName(type)) {
+        List<byte[]> values = attribute.values();
+        if (!removeEnded(values, attribute.attr(), entry)) {
+          continue;
+        } else if (values.isEmpty()) {
+          attributes.remove(at);
+        } else {
+          attributes.set(at, Attribute.of(attribute.attr(), values));
+        }
+      }
+    }
+  }
+
+  private static boolean removeEnded(List<byte[]> values, Attr attr, Entry entry) {
+    RenamedAttribute stored = new RenamedAttribute(attr.type(), entry.schema());
+    List<AttributeState> held =
+        entry.state().attributes().stream()
+            .filter(each -> entry.schema().attr(each.name()).equals(attr))
+            .toList();
+    if (held.size() < 2) {
+      return false;
+    }
+    held.forEach(stored::add);
+    Map<ByteBuffer, Boolean> ended = stored.ended();
+    Rdn rdn = Rdn.of(entry.name().rdn());
+    return values.removeIf(value ->
+        ended.getOrDefault(stored.normal(value), false)
+            && !NamedValues.isPartOf(rdn, attr.type(), value));
+  }
+
+  private void add(AttributeState attribute) {
+    String name = attribute.name().split(";", 2)[0];
+    List<Map.Entry<byte[], Stamp>> values = new ArrayList<>();
+    Map<ByteBuffer, Stamp> removed = new HashMap<>();
+    switch (attribute) {
+      case AttributeState.Whole whole -> {
+        whole.values().forEach(value -> values.add(Map.entry(value, whole.stamp())));
+        parts.add(new Part(name, values, whole.stamp(), removed, Removals.NONE));
+      }
+      case StampedValues set -> {
+        Spellings.standing(set, type).forEach(it -> values.add(Map.entry(it.value(), it.stamp())));
+        set.elements().stream()
+            .filter(Spellings::isRemoval)
+            .forEach(it -> removed.put(normal(it.value()), it.stamp()));
+        Stamp replaced = RemovedValues.hasForgotten(set) ? null : set.replaced();
+        parts.add(new Part(name, values, replaced, removed, set.condensed()));
+      }
+    }
+  }
+
+  /** By each value's normal form, whether it has ended under all the names that have it. */
+  private Map<ByteBuffer, Boolean> ended() {
+    Map<ByteBuffer, Boolean> ended = new HashMap<>();
+    for (Part part : parts) {
+      for (var value : part.values) {
+        boolean isEnded =
+            parts.stream()
+                .anyMatch(other ->
+                    lastEnding(other, value.getKey(), value.getValue())
+                        >= schema.addedAsName(part.name, other.name));
+        ended.merge(normal(value.getKey()), isEnded, Boolean::logicalAnd);
+      }
+    }
+    return ended;
+  }
+
+  /**
+   * The time of the part's last edit that ends such a value, or -1. It must be later by the clock
+   * too, since a conditional write's edits of two names need not lie at one place.
+   */
+  private long lastEnding(Part part, byte[] value, Stamp written) {
+    long condensed =
+        Math.max(
+            part.condensed.versionOf(Removals.hash(value)),
+            part.condensed.versionOf(Removals.hash(type.normalize(value))));
+    return Stream.of(part.replaced, part.removed.get(normal(value)))
+        .flatMap(Stream::ofNullable)
+        .filter(edit -> edit.beats(written) && edit.timeMillis() > written.timeMillis())
+        .mapToLong(Stamp::timeMillis)
+        .reduce(
+            condensed > Math.max(written.version(), written.timeMillis()) ? condensed : -1,
+            Math::max);
+  }
+
+  private ByteBuffer normal(byte[] value) {
+    return ByteBuffer.wrap(type.normalize(value));
+  }
+}
