@@ -23,4 +23,4 @@ This moves both faults further out, and ends neither. Each keeps a script in `kn
 - **Spare the edits that the forgetting server had not seen,** by a vector in its edit. Servers then diverge. One that met the late add before the removal was forgotten has dropped it, and one that meets it afterwards keeps it.
 - **The returning server writes its ended edits again.** If it catches up by layers it never sees the forgotten removals, so it brings back values that were removed later. The edits would also have to outlast every fold of the record until they are rewritten.
 - **List the late edit as a conflict.** Records are folded in many places, none of which can tell a late edit from an old copy of one that was seen. That needs the vector too, and a part of the record that the digest leaves out.
-- **Keep old removals under keys of their own,** outside the record. This is exact, and bounded only by the disk. But a record would no longer merge by itself, which layers, digests and repairs rely on. It is the one to try next.
+- **Keep old removals under keys of their own,** outside the record. This is exact, and bounded only by the disk. But a record would no longer merge by itself, which layers, digests and repairs rely on. A second look found no way around that. A late add that meets its removal in the record is dropped, and one that comes after the removal has moved out stays, hidden. The two servers' bytes then differ until a fold looks each such value up, so reads, indexes and digests would all have to do the same. It was not built, and `readmit` [refuses instead](bugs/readmitted-server-loses-a-value-after-half-a-million-removals.md).

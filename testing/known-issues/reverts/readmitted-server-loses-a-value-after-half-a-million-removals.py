@@ -2,11 +2,10 @@
 write. An operator removes its servers. The list then has 550,000 other values added and
 removed. The site turns up again, and is readmitted with its disks.
 
-Expected: the write arrives whole. If the value cannot be kept, `conflicts list` or the
-status must name the entry.
+Expected: the write arrives whole.
 
-Today: the location arrives and the value does not. Only the log of the server that
-forgot the removals has warned of it. The control has 10,000 removals.
+Today: `readmit` refuses, and names the list. With --accept-loss the location arrives and
+the value does not. The control has 10,000 removals.
 
 Cause: once removals take half of the entry's room, Forgetting no longer waits for a
 removed server, and what it writes ends every older edit of the attribute.
@@ -66,18 +65,15 @@ def main():
                 1,
             )
         lab("heal")
-        done(lab.command("readmit", *FAR, "--server", "s0"))
+        code, said = lab.command("readmit", *FAR, "--server", "s0")
+        if bool(code and "cn=allowed" in said) != bool(FAULT):
+            raise Stop("readmit must refuse exactly if an edit may be lost: " + said)
+        if code:
+            done(lab.command("readmit", *FAR, "--server", "s0", "--accept-loss"))
         lab("start", *FAR)
         steady(lab)
         entry = lab.settle()[LIST]
         if entry.get("l") != ["afar"]:
             raise Stop("the write did not arrive at all")
-        told = (
-            "cn=allowed"
-            in lab.command("conflicts", "list")[1] + lab.command("status")[1]
-        )
-        check(
-            "from-afar" in entry["description"] or told,
-            "half of a saved write has vanished, and nothing says so",
-        )
+        check("from-afar" in entry["description"], "half of a saved write has vanished")
     return f"the list is {entry['description']}, and its location {entry['l']}"

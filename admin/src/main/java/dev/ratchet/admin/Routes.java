@@ -215,7 +215,8 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/read-only" -> new ReadOnlyRoutes(served).enrol(request);
       case "POST /api/read-only/removal" -> new ReadOnlyRoutes(served).beginRemoval(request);
       case "GET /api/removed" -> orders.removed();
-      case "POST /api/readmit" -> orders.readmit(request.text("server"));
+      case "POST /api/readmit" ->
+          orders.readmit(request.text("server"), request.text("accept-loss").equals("yes"));
       case "POST /api/reopen" -> orders.reopen(!request.text("chosen").isEmpty());
       case "POST /api/revert-rehearsal" ->
           orders.rehearseRevert(request.body(RevertRehearsal.Plan.class));

@@ -31,6 +31,9 @@ public final class RemovedValues {
   /** Likewise, the version before which the removals were forgotten. A later replace ends it. */
   private static final long FORGOTTEN = 1;
 
+  /** The same, if they were forgotten without waiting for the servers that had left. */
+  private static final long FORGOTTEN_EARLY = 2;
+
   private static final int STAMP_BYTES = 48;
 
   private RemovedValues() {}
@@ -112,8 +115,13 @@ public final class RemovedValues {
     }
   }
 
-  /** Ends the removals before a version, and with them any edit up to it that the set lacks. */
-  public static List<Edit> forget(StampedValues set, AttributeType type, long version) {
+  /**
+   * Ends the removals before a version, and with them any edit up to it that the set lacks.
+   *
+   * @param early whether a server that has left may still hold such edits
+   */
+  public static List<Edit> forget(
+      StampedValues set, AttributeType type, long version, boolean early) {
     return List.of(
         new Edit.Restate(
             set.name(),
@@ -122,7 +130,10 @@ public final class RemovedValues {
                 .filter(element -> element.stamp().placeVersion() <= version)
                 .map(Element::value)
                 .toList()),
-        new Edit.Condense(set.name(), Removals.of(List.of(FORGOTTEN), version)));
+        new Edit.Condense(
+            set.name(),
+            Removals.of(
+                early ? List.of(FORGOTTEN, FORGOTTEN_EARLY) : List.of(FORGOTTEN), version)));
   }
 
   /** The values that must be there again if a rename after that version loses. */
@@ -131,6 +142,11 @@ public final class RemovedValues {
     return words.isEmpty() || words.getLast().stamp().placeVersion() <= version
         ? Stream.empty()
         : words.stream().filter(word -> word.present() && set.isCovered(word));
+  }
+
+  /** The version up to which an early {@link #forget} has ended unseen edits, or -1. */
+  public static long forgottenEarly(Removals removals) {
+    return removals.versionOf(FORGOTTEN_EARLY);
   }
 
   /** Whether what looks like the set's last replace came from {@link #forget}. */

@@ -73,7 +73,9 @@ final class Forgetting {
   void addTo(List<Edit> edits, Entry entry, Schema schema) {
     for (AttributeState attribute : entry.state().attributes()) {
       if (attribute instanceof StampedValues set && due(entry, set) instanceof Question question) {
-        edits.addAll(RemovedValues.forget(set, schema.attr(set.name()).type(), question.version));
+        edits.addAll(
+            RemovedValues.forget(
+                set, schema.attr(set.name()).type(), question.version, !question.withDeparted));
         if (!question.withDeparted) {
           System.getLogger("dev.ratchet.directory")
               .log(

@@ -3,8 +3,10 @@ package dev.ratchet.write;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.unboundid.ldap.sdk.Filter;
+import dev.ratchet.directory.tree.EarlyForgetting;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.Op;
 import dev.ratchet.state.change.Removals;
@@ -27,12 +29,20 @@ class ForgettingTest extends TwoStores {
     remember(ROOM / 2 - 1000);
     save(east, modify(BOB, "add: mail|mail: a@h"), modify(BOB, "add: mail|mail: b@h"));
     assertMerged("west@h", "a@h", "b@h");
+    assertThat(EarlyForgetting.all(west.directory.published().store())).isEmpty();
 
     remember(ROOM / 2);
     save(east, modify(BOB, "add: mail|mail: c@h"), modify(BOB, "add: mail|mail: d@h"));
     save(east, modify(BOB, "replace: title|title: any"));
     assertThat(east.entry(BOB).storedBytes()).isLessThan(2000);
     assertMerged("west@h", "a@h", "b@h", "c@h", "d@h");
+    west.directory.tidy();
+    assertThat(EarlyForgetting.all(west.directory.published().store()))
+        .extracting(EarlyForgetting::entry, EarlyForgetting::attribute)
+        .containsExactly(tuple(west.entry(BOB).id(), "mail"));
+
+    save(west, modify(BOB, "replace: mail|mail: only@h"));
+    assertThat(EarlyForgetting.all(west.directory.published().store())).isEmpty();
   }
 
   @Test
@@ -46,6 +56,7 @@ class ForgettingTest extends TwoStores {
     east.core.rollCall.complete(true);
     save(east, modify(BOB, "add: mail|mail: new@h"));
     assertMerged("new@h");
+    assertThat(EarlyForgetting.all(west.directory.published().store())).isEmpty();
   }
 
   @Test

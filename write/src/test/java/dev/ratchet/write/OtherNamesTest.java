@@ -1,7 +1,5 @@
 package dev.ratchet.write;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.CAT;
@@ -14,6 +12,8 @@ import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.write.fixture.TwoStores;
 import dev.ratchet.write.request.WriteOptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Edits of an attribute whose values are stored under a former name, or in both encodings. */
 class OtherNamesTest extends TwoStores {

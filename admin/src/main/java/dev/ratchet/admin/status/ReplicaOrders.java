@@ -5,6 +5,9 @@ import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.RevertRehearsal;
 import dev.ratchet.admin.api.RosterReport.Removed;
 import dev.ratchet.admin.http.HttpRefusal;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.tree.EarlyForgetting;
 import dev.ratchet.replication.join.GateRehearsal.Verdict;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.record.ServerEntry;
@@ -12,7 +15,10 @@ import dev.ratchet.server.Drain;
 import dev.ratchet.server.Server;
 import dev.ratchet.server.setup.UsedPools;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -37,7 +43,10 @@ public record ReplicaOrders(Server server, Replicas replicas) {
         new Removed(replica.operator().removed().stream().map(Replicas::member).toList()));
   }
 
-  public Note readmit(String nameOrAddress) {
+  public Note readmit(String nameOrAddress, boolean acceptsLoss) {
+    if (!acceptsLoss) {
+      server.directory().ifPresent(ReplicaOrders::requireNothingForgotten);
+    }
     return replicas.ask(replica -> {
       String address =
           Member.called(nameOrAddress, replica.operator().removed(), Replicas::member)
@@ -47,6 +56,25 @@ public record ReplicaOrders(Server server, Replicas replicas) {
       server.secretHolders(replica).noteKnown(address, 0, replica.operator()::mark);
       return new Note(address + " may join again.");
     });
+  }
+
+  private static void requireNothingForgotten(Directory directory) {
+    List<String> attributes = new ArrayList<>();
+    for (EarlyForgetting each : EarlyForgetting.all(directory.published().store())) {
+      if (directory.get(each.entry()) instanceof Entry entry) {
+        attributes.add(
+            "%s of %s (up to %s)"
+                .formatted(each.attribute(), entry.dn(), Instant.ofEpochMilli(each.version())));
+      }
+    }
+    if (!attributes.isEmpty()) {
+      throw new HttpRefusal(
+          409,
+          "A server that returns with its old disk would lose the edits that only it holds of "
+              + String.join(", and of ", attributes)
+              + ". Too many values have been removed there to remember. Note those edits, run this"
+              + " again with --accept-loss, and then make them again. A server with an empty disk loses nothing.");
+    }
   }
 
   public Note reopen(boolean chosen) throws IOException {

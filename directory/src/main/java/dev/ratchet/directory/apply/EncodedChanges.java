@@ -2,6 +2,7 @@ package dev.ratchet.directory.apply;
 
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Postings;
+import dev.ratchet.directory.tree.EarlyForgetting;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.directory.tree.HiddenTrees;
 import dev.ratchet.model.Stamp;
@@ -155,6 +156,8 @@ final class EncodedChanges {
       onlyMembers &= edit instanceof Edit.Member;
       if (edit instanceof Edit.SeenMoves moves) {
         FormerNames.keysOf(moves, stamp, addKey);
+      } else if (edit instanceof Edit.Condense condense) {
+        EarlyForgetting.keysOf(op.id(), condense, addKey);
       } else if (edit instanceof Edit.MemberName named) {
         edit(new NamedEdit(op.id(), named, named.stampIn(stamp)));
         if (named.kind().namesEntries()) {

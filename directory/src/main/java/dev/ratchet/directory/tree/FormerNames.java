@@ -83,6 +83,9 @@ public final class FormerNames {
   /** The versions of the renames whose servers knew of no earlier one under format 5. */
   private static final int FIRST_RENAMES = 18;
 
+  /** What {@link EarlyForgetting} keeps. */
+  static final int FORGOTTEN_EARLY = 19;
+
   /** An entry that held a name from the version {@code since}. */
   public record Tenure(long id, long since) {
     /** That of the name which the entry has now. */
