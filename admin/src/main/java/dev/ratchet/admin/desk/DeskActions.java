@@ -18,6 +18,7 @@ import dev.ratchet.write.request.WriteOptions;
 import dev.ratchet.write.request.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,6 +30,12 @@ import java.util.stream.Stream;
 public record DeskActions(DeskView view, OperatorWrites writes) {
   private static final WriteOptions PERMISSIVE = new WriteOptions(null, false, false, true, false);
   private static final int TRIES = 20;
+  private static final Set<ResultCode> UNSETTLED =
+      Set.of(
+          ResultCode.TIME_LIMIT_EXCEEDED,
+          ResultCode.BUSY,
+          ResultCode.UNAVAILABLE,
+          ResultCode.ASSERTION_FAILED);
 
   public Desk.Done take(Desk.Action action) {
     Entry account = view.account(action.id());
@@ -60,10 +67,19 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
         409, "Not done: the account has changed since this page showed it. See its history.");
   }
 
-  /** Its condition only takes it to where an Enable is judged, so that the two have one order. */
+  /**
+   * An account that is disabled already may be meeting an Enable. A condition then takes the write
+   * to where that is judged, so that the two have one order. No bar depends on another server.
+   */
   private Desk.Done disable(Entry account) {
     List<Mod> bar = List.of(Mod.replace(Types.NS_ACCOUNT_LOCK, "TRUE"));
-    return done(writeUnlessChanged(account, bar, _ -> {}), "Disabled.");
+    if (Bars.disabled(account)) {
+      WriteResult result = writeUnlessChanged(account, bar, _ -> {});
+      if (!UNSETTLED.contains(result.code())) {
+        return done(result, "Disabled.");
+      }
+    }
+    return save(new ParsedWrite.Modify(account.dn(), bar), unlessRenamed(account), "Disabled.");
   }
 
   /** It would lift a permanent lock too, so that must be one which the page has shown. */
