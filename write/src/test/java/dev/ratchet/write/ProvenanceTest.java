@@ -18,6 +18,8 @@ import dev.ratchet.write.fixture.TwoStores;
 import dev.ratchet.write.request.WriteOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProvenanceTest extends TwoStores {
   @Test
@@ -39,11 +41,18 @@ class ProvenanceTest extends TwoStores {
     assertThat(priors()).flatMap(Prior::values).containsExactly("Two".getBytes(UTF_8));
   }
 
-  @Test
-  void aValueThatIsOnlyStampedAgainIsNoChange() {
+  @ParameterizedTest
+  @CsvSource({"5, 0", "6, 2"})
+  void aValueThatIsOnlyStampedAgainIsNoChange(int format, int notedAsUnchanged) {
+    east.core.format = format;
     String again = "add: member|member: " + ANN + "|member: " + BOB + "|-|add: cn|cn: nurses";
     east.start(modify(NURSES, again), new WriteOptions(null, false, false, true, false)).join();
     assertThat(priors())
+        .filteredOn(prior -> prior.kind() == Prior.Kind.LISTED)
+        .hasSize(notedAsUnchanged)
+        .allMatch(prior -> prior.values().isEmpty());
+    assertThat(priors())
+        .filteredOn(prior -> prior.kind() != Prior.Kind.LISTED)
         .map(prior -> ChangeSize.editsOf(east.lastChange().getFirst()).get(prior.edit()))
         .containsExactly(new Edit.Member(MemberKind.MEMBER, east.entry(BOB).id(), true));
   }
