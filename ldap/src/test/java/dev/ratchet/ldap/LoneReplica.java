@@ -102,7 +102,7 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
       turn = new Turn();
       verdict = write.check(turn);
     } while (verdict instanceof Write.Verdict.Retry || verdict instanceof Write.Verdict.TooSoon);
-    if (!(verdict instanceof Write.Verdict.Accept(long version, byte[] payload))) {
+    if (!(verdict instanceof Write.Verdict.Accept(long version, byte[] payload, _))) {
       write.finish(Write.Outcome.REFUSED);
       return;
     }

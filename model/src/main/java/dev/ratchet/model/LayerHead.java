@@ -26,6 +26,9 @@ public record LayerHead(List<Span> spans, List<Change> controls) {
    */
   public static final int INTENT = 183;
 
+  /** The first byte of a control record that replaces the last such one of its run. */
+  public static final int NOTICES = 184;
+
   public static final LayerHead EMPTY = new LayerHead(List.of(), List.of());
 
   /**
@@ -62,6 +65,7 @@ public record LayerHead(List<Span> spans, List<Change> controls) {
     private final LinkedHashMap<RunId, Span> spans = new LinkedHashMap<>();
     private final Map<Stamp, Change> controls = new LinkedHashMap<>();
     private final Map<RunId, Stamp> presences = new HashMap<>();
+    private final Map<RunId, Stamp> notices = new HashMap<>();
 
     /** By the origin of the changes that they announce, which have their intents' USNs. */
     private final Map<RunId, Deque<Stamp>> intents = new HashMap<>();
@@ -83,20 +87,25 @@ public record LayerHead(List<Span> spans, List<Change> controls) {
     private void addControl(Change control) {
       controls.putIfAbsent(control.stamp(), control);
       ByteReader record = new ByteReader(control.payload());
-      if (record.hasMore() && record.unsignedByte() == INTENT) {
-        RunId origin = Stamp.read(record).origin();
-        intents.computeIfAbsent(origin, _ -> new ArrayDeque<>()).add(control.stamp());
-        dropEnactedIntents(origin);
-      }
-      if (control.payload().length > 0 && control.payload()[0] == PRESENCE) {
-        Stamp stamp = control.stamp();
-        Stamp other = presences.put(control.origin(), stamp);
-        if (other != null && other.originUsn() > stamp.originUsn()) {
-          presences.put(control.origin(), other);
-          controls.remove(stamp);
-        } else if (other != null && !other.equals(stamp)) {
-          controls.remove(other);
+      switch (record.hasMore() ? record.unsignedByte() : 0) {
+        case INTENT -> {
+          RunId origin = Stamp.read(record).origin();
+          intents.computeIfAbsent(origin, _ -> new ArrayDeque<>()).add(control.stamp());
+          dropEnactedIntents(origin);
         }
+        case PRESENCE -> keepLast(presences, control.stamp());
+        case NOTICES -> keepLast(notices, control.stamp());
+        default -> {}
+      }
+    }
+
+    private void keepLast(Map<RunId, Stamp> last, Stamp stamp) {
+      Stamp other = last.put(stamp.origin(), stamp);
+      if (other != null && other.originUsn() > stamp.originUsn()) {
+        last.put(stamp.origin(), other);
+        controls.remove(stamp);
+      } else if (other != null && !other.equals(stamp)) {
+        controls.remove(other);
       }
     }
 

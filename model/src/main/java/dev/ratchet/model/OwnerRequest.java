@@ -1,5 +1,6 @@
 package dev.ratchet.model;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,18 @@ public interface OwnerRequest {
     return false;
   }
 
+  /** What the owner must announce, so that the write can take its date. */
+  default List<WriteNotice> notices() {
+    return List.of();
+  }
+
   /** This server is the owner. */
   void runHere();
+
+  /** Comes before {@link #runHere}. The action is to run, on any thread, once that is over. */
+  default void whenOver(Runnable action) {
+    action.run();
+  }
 
   /** Another server has carried the request out, or has refused it. */
   void answered(byte[] answer);

@@ -60,11 +60,23 @@ public interface Write {
     default SequencedCollection<Change> intended() {
       return List.of();
     }
+
+    /**
+     * For a plain write, the open notices. For a {@linkplain #defers deferred} one, those that
+     * every site has shown.
+     */
+    default List<WriteNotice> notices() {
+      return List.of();
+    }
   }
 
   /** What a check decided. */
   sealed interface Verdict {
-    record Accept(long version, byte[] payload) implements Verdict {}
+    record Accept(long version, byte[] payload, List<Lift> lifts) implements Verdict {
+      public Accept(long version, byte[] payload) {
+        this(version, payload, List.of());
+      }
+    }
 
     /** Write nothing, and answer once {@code afterUsn} is shown (0 for at once). */
     record Refuse(long afterUsn) implements Verdict {}

@@ -2,6 +2,7 @@ package dev.ratchet.server;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.disk.FileJournal;
+import dev.ratchet.model.Cell;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.replication.Replica;
@@ -9,10 +10,12 @@ import dev.ratchet.replication.port.Layers;
 import dev.ratchet.replication.port.Store;
 import dev.ratchet.replication.record.Mount;
 import dev.ratchet.transfer.storage.Storage;
+import dev.ratchet.write.Cells;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The directory as the core's store. An unseeded disk has none, and the core applies nothing. */
@@ -44,6 +47,11 @@ final class DirectoryAsStore implements Store {
   @Override
   public void journaled(long usn, Change change) {
     run.openWriter().journaled(usn, change);
+  }
+
+  @Override
+  public List<Cell> cellsOf(Change change, LongPredicate entries) {
+    return Cells.of(change, entries);
   }
 
   @Override

@@ -8,10 +8,10 @@ import dev.ratchet.replication.owner.Owner;
 
 /** One run's {@link Owner}, for the threads that serve clients. */
 final class OwnerEvents implements OwnerHandle {
-  private record Submit(OwnerRequest request) implements ReplicaEvent {
+  private record Submit(OwnerRequest request, EventQueue events) implements ReplicaEvent {
     @Override
     public void deliver(Replica replica) {
-      replica.owner().submit(request);
+      replica.owner().submit(request, action -> events.post(_ -> action.run()));
     }
 
     @Override
@@ -30,7 +30,7 @@ final class OwnerEvents implements OwnerHandle {
 
   @Override
   public void submit(OwnerRequest request) {
-    events.post(new Submit(request));
+    events.post(new Submit(request, events));
   }
 
   @Override

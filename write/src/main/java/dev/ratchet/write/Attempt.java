@@ -4,14 +4,13 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.entry.EntryFinder;
-import dev.ratchet.directory.entry.ShownEnds;
 import dev.ratchet.model.Invariant;
+import dev.ratchet.model.Lift;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.model.Versions;
 import dev.ratchet.model.Write;
-import dev.ratchet.schema.AttributeType;
-import dev.ratchet.schema.Schema;
+import dev.ratchet.model.WriteNotice;
 import dev.ratchet.state.change.Author;
 import dev.ratchet.state.change.ChangeSize;
 import dev.ratchet.state.change.Edit;
@@ -45,7 +44,7 @@ final class Attempt implements Write {
   private static final long MOST_LEAD_MILLIS = 50;
 
   /** A greater lead comes from a wrong clock or from a lock, and is not worth waiting for. */
-  static final long OTHER_CLOCKS_LEAD_MILLIS = 500;
+  private static final long OTHER_CLOCKS_LEAD_MILLIS = 500;
 
   private record Accepted(byte[] payload, List<Op> ops) {}
 
@@ -62,7 +61,7 @@ final class Attempt implements Write {
   private List<Provenance.Overwritten> overwritten = List.of();
   private KeptValues kept = KeptValues.NONE;
   private @Nullable LDAPException refusal;
-  private Set<Stamp> namesFound = Set.of();
+  private @Nullable Set<ReadKey> placesFound;
   private boolean stale;
   private @Nullable CompletableFuture<?> catchUp;
   private boolean slowToPlan;
@@ -76,7 +75,7 @@ final class Attempt implements Write {
   Attempt(Writer writer, WriteJob job) {
     this.writer = writer;
     this.job = job;
-    this.reads = writer.newReads(job.options());
+    this.reads = writer.newReads(job);
   }
 
   long basisUsn() {
@@ -103,8 +102,8 @@ final class Attempt implements Write {
       plan(operation, null);
       if (plan != null) {
         writer.numbers().prefetch(plan.numbers());
-        if (job.waitedMillis() >= Pauses.GIVING_UP_MILLIS) {
-          namesFound = new Rivalry(writer.directory()).namesFound(job.update(), plan.edits());
+        if (job.waitedMillis() >= Versions.GIVING_UP_MILLIS) {
+          var _ = placesFound(plan);
         }
       }
     } catch (LDAPException e) {
@@ -234,12 +233,13 @@ final class Attempt implements Write {
     Directory directory = writer.directory();
     Entry before = checked.before();
     long seen = Math.max(checked.seenVersion(), resolved.versionToPass());
-    long arrived = arrivedMillis(draft);
+    long date = Versions.date(arrivedMillis(draft), draft.timeMillis(), needsOwner());
     long version =
         job.options().backdatedTo().isPresent()
             ? Math.min(
                 job.guard().version(before, seen, 0), job.options().backdatedTo().getAsLong())
-            : job.guard().version(before, seen, versionTime(checked, arrived, draft));
+            : job.guard()
+                .version(before, seen, Versions.ofChange(date, seen, noticed(checked, draft)));
     long lead = version - draft.timeMillis();
     if (lead > MOST_LEAD_MILLIS && lead <= OTHER_CLOCKS_LEAD_MILLIS) {
       return new Verdict.TooSoon();
@@ -268,21 +268,19 @@ final class Attempt implements Write {
       edits = job.guard().complete(edits, before, draft.timeMillis());
     }
     Stamp stamp = new Stamp(version, draft.timeMillis(), draft.run(), draft.usn());
-    if (before != null && resolved instanceof ModifyOperation && needsOwner()) {
-      DependentEdits dependent = new DependentEdits(before, stamp, directory.schema());
-      List<Edit> placed = dependent.placed(edits, job, reads.stamping());
-      if (dependent.isTooSoon()) {
-        return new Verdict.TooSoon();
-      }
-      List<Provenance.Prior> priors =
-          new OldValues(reads).moved(overwritten.getFirst().edits(), before, edits, placed);
-      overwritten = List.of(new Provenance.Overwritten(0, null, priors));
-      edits =
-          hasLeastVersions(draft)
-              ? new LeastVersions(before, checked, job, reads.stamping(), version).placed(placed)
-              : placed;
+    List<Lift> lifts = List.of();
+    if (resolved instanceof ModifyOperation && job.options().backdatedTo().isPresent()) {
+      edits = version > seen ? ConditionalEdits.belowSteps(edits, checked, draft) : edits;
+    } else if (resolved instanceof ModifyOperation && needsOwner()) {
+      ConditionalEdits placement =
+          new ConditionalEdits(checked, reads.stamping().condition(), stamp, date, draft);
+      edits = placement.placed(edits, job.update().mods());
+      lifts = placement.lifts();
     }
     List<Op> ops = resolved.stamped(resolved.ops(edits, draft, number), stamp);
+    if (Versions.isLate(date, draft.timeMillis()) && job.options().backdatedTo().isEmpty()) {
+      requireNotOvertaken(ops, checked, date, draft);
+    }
     writer.lateWrites().requireNoRival(job, ops);
     writer.treeDeletes().closing.admit(job, ops, unshown);
     if (job.options().postRead() || (before == null && job.assertion() != null)) {
@@ -294,8 +292,7 @@ final class Attempt implements Write {
       }
     }
     preRead = job.options().preRead() ? before : null;
-    byte[] payload =
-        encode(ops, WriteDates.mustSay(arrived, stamp) ? stamp.timeMillis() - arrived : 0);
+    byte[] payload = encode(ops, stamp.timeMillis() - date);
     Invariant.check(Payload.format(payload) <= draft.format(), "every server can read a change");
     job.guard().confirm();
     if (number != Draft.NO_ID) {
@@ -312,7 +309,7 @@ final class Attempt implements Write {
         writer.intended().touch(ReadKey.RELATIONS, intentUsn);
       }
     }
-    return new Verdict.Accept(version, payload);
+    return new Verdict.Accept(version, payload, lifts);
   }
 
   @Override
@@ -330,47 +327,58 @@ final class Attempt implements Write {
     job.options().requester().stamped(usn);
   }
 
-  /** The versions in cn=config say whether a rule ever had a limit. */
-  private boolean hasLeastVersions(Draft draft) {
-    return draft.defers()
-        && job.options().backdatedTo().isEmpty()
-        && job.update().dn().isWithin(writer.directory().base());
-  }
-
   private boolean changesRelations() {
     return needsOwner() && Relations.mayChangeBy(job.update());
   }
 
-  /** The wait runs until now, while the draft's time is that of the start of its turn. */
+  /**
+   * The wait runs until now, while the draft's time is that of the start of its turn. A swap must
+   * lose to all that its client's server has stamped since it left, even in the same millisecond.
+   */
   private long arrivedMillis(Draft draft) {
-    long waited = job.waitedMillis();
+    long waited = job.waitedMillis() + (job.swapsWithoutCondition() ? 1 : 0);
     return waited == 0
         ? draft.timeMillis()
         : Math.min(draft.timeMillis(), writer.timeMillis() - waited);
   }
 
-  /**
-   * A write that has waited for long enough to be given up gets the version of its arrival, so it
-   * loses to a newer one that this server has yet to see. It would beat one that the server has
-   * seen, and is refused instead. A swap loses to all that its client's server has stamped since.
-   */
-  private long versionTime(Plan checked, long arrived, Draft draft) throws Refusal {
-    boolean swaps = draft.defers() && job.swapsWithoutCondition();
-    if (draft.timeMillis() - arrived < Pauses.GIVING_UP_MILLIS) {
-      return swaps ? arrived - 1 : draft.timeMillis();
+  /** The owner's own writes are in its order, and so pass no notice. */
+  private long noticed(Plan checked, Draft draft) {
+    if (needsOwner() || !(checked.before() instanceof Entry entry)) {
+      return 0;
     }
-    ShownEnds ends = new ShownEnds(new EntryFinder(writer.directory().published()));
-    WriteDates.Newer newer = writer.dates().newerThan(arrived, draft.timeMillis(), ends);
-    Set<AttributeType> judged = job.judgedByCondition();
-    Schema schema = writer.directory().schema();
-    if (newer.anyUnder(checked, judged, schema)
-        || (job.update() instanceof ParsedWrite.Delete
-            && checked.before() instanceof Entry doomed
-            && newer.anyIn(doomed, judged, schema))
-        || namesFound.stream().anyMatch(newer::has)) {
+    List<WriteNotice> notices = draft.notices();
+    return notices.isEmpty() || WriteNotice.latest(notices, Cells.all(entry.id())) == 0
+        ? 0
+        : checked.edits().stream()
+            .map(Cells::attributeOf)
+            .filter(Objects::nonNull)
+            .distinct()
+            .mapToLong(name -> WriteNotice.latest(notices, Cells.whole(entry.id(), name)))
+            .max()
+            .orElse(0);
+  }
+
+  /**
+   * A late write has the version of its date, so it loses to a newer one that this server has yet
+   * to see. It would beat one that the server has seen or has a notice of, and is refused instead.
+   */
+  private void requireNotOvertaken(List<Op> ops, Plan checked, long date, Draft draft)
+      throws Refusal {
+    RivalWrites.Newer newer = writer.rivals().newerThan(date, draft.timeMillis());
+    if (Versions.isOvertaken(date, draft.timeMillis(), noticed(checked, draft))
+        || new RivalKeys(writer.directory())
+            .anyUndoneBy(ops, checked, job, placesFound(checked), newer)) {
       throw Requester.overtaken();
     }
-    return swaps ? arrived - 1 : arrived;
+  }
+
+  /** It reads entries, so {@link #prepare} asks first if the write is late by then. */
+  private Set<ReadKey> placesFound(Plan checked) {
+    if (placesFound == null) {
+      placesFound = new Rivalry(writer.directory()).placesFound(job.update(), checked.edits());
+    }
+    return placesFound;
   }
 
   private byte[] encode(List<Op> ops, long waitedMillis) throws Refusal {

@@ -67,13 +67,25 @@ final class AttributeEditor {
     List<Edit> edits = new ArrayList<>(1);
     if (Edit.perValue(attr.name())) {
       difference(edits);
-    } else if (entry == null || replaced || !stamping.byValue(attr.type())) {
+    } else if (entry == null
+        || replaced
+        || !stamping.byValue(attr.type())
+        || swapsOnlyValue(stamping)) {
       edits.add(new Edit.Replace(attr.name(), after));
     } else {
       additions(renamedTo == null ? Set.of() : onlyForName(entry, renamedTo), stamping, edits);
       removals(entry, elsewhere, edits);
     }
     return edits;
+  }
+
+  /** Such a swap is a replace, so that a counter never merges into two values. */
+  private boolean swapsOnlyValue(Stamping stamping) {
+    return before.size() == 1
+        && after.size() == 1
+        && !deleted.isEmpty()
+        && !attr.type().operational()
+        && stamping.condition().reads(attr.type());
   }
 
   private void difference(List<Edit> edits) {

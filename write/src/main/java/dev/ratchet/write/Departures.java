@@ -3,14 +3,20 @@ package dev.ratchet.write;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.model.Versions;
 import dev.ratchet.model.Write;
+import dev.ratchet.model.WriteNotice;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.Requester;
 import dev.ratchet.write.request.WriteGuard;
 import dev.ratchet.write.request.WriteOptions;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +27,27 @@ public final class Departures {
   private final Directory directory;
   private final ReplicaHandle replica;
   private final LateWrites lateWrites;
+  private final Predicate<AttributeType> secret;
 
-  Departures(Directory directory, ReplicaHandle replica, LateWrites lateWrites) {
+  Departures(
+      Directory directory,
+      ReplicaHandle replica,
+      LateWrites lateWrites,
+      Predicate<AttributeType> secret) {
+    this.secret = secret;
     this.directory = directory;
     this.replica = replica;
     this.lateWrites = lateWrites;
+  }
+
+  /** What the owner must announce for a write. It reads the write's entry. */
+  public List<WriteNotice> notices(ParsedWrite update, WriteOptions options) {
+    WriteJob job = new WriteJob(directory, update, options.needingOwner(), WriteGuard.NONE);
+    // The owner works the date out again, and may round it up.
+    long date = replica.timeMillis() - job.waitedMillis() + 1;
+    return job.hasCondition() && directory.get(update.dn()) instanceof Entry entry
+        ? Condition.of(job, secret).notices(entry.id(), update.mods(), date)
+        : List.of();
   }
 
   /** A new {@link Requester#forwardId} for a write that leaves now. */
@@ -40,7 +62,7 @@ public final class Departures {
   public CompletableFuture<Boolean> mayLeave(
       ParsedWrite update, WriteOptions options, Executor reading) {
     WriteJob job = new WriteJob(directory, update, options, WriteGuard.NONE);
-    long early = Math.max(0, Pauses.GIVING_UP_MILLIS - job.waitedMillis());
+    long early = Math.max(0, Versions.GIVING_UP_MILLIS - job.waitedMillis());
     return CompletableFuture.supplyAsync(
             () -> new Rivalry(directory).outline(update, options.treeDelete()),
             CompletableFuture.delayedExecutor(early, MILLISECONDS, reading))

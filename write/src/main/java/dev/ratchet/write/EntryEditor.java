@@ -13,6 +13,7 @@ import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.entry.OverruledValues;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.StrayReferences;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Rdn;
@@ -30,7 +31,6 @@ import dev.ratchet.write.request.ValueList;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -174,7 +174,7 @@ final class EntryEditor {
       }
       edits.addAll(others.removals(stored, reads.idleEdits()));
       edits.addAll(stored);
-      if (!hasOwnVersion.test(attr)) {
+      if (!hasOwnVersion.test(attr) && !reads.stamping().isPlaced(attr.type())) {
         version = Math.max(version, Math.max(others.version(), version(attr.name())));
       }
     }
@@ -229,18 +229,18 @@ final class EntryEditor {
     for (PosixNumber number : wanted) {
       version = Math.max(version, version(number.type().name()));
     }
-    Set<Long> memberVersions = new HashSet<>();
+    Map<ReadKey, Stamp> memberStamps = new HashMap<>(0);
     for (MemberEditor editor : members.values()) {
-      editor.finish(edits, memberVersions, reads.idleEdits());
-    }
-    for (long overwritten : memberVersions) {
-      version = Math.max(version, overwritten);
+      version = Math.max(version, editor.finish(edits, reads.idleEdits()));
+      if (reads.stamping().isPlaced(editor.attr().type())) {
+        editor.noteStamps(memberStamps);
+      }
     }
     reads.seenMoves().addTo(edits);
     if (ends != null) {
       version = Math.max(version, ends.finish(edits));
     }
-    return new Plan(entry, edits, wanted, version, memberVersions);
+    return new Plan(entry, edits, wanted, version, memberStamps);
   }
 
   /**

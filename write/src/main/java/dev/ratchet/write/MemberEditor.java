@@ -2,6 +2,7 @@ package dev.ratchet.write;
 
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.state.MemberLink;
 import dev.ratchet.state.change.Edit;
@@ -81,8 +82,12 @@ final class MemberEditor {
     }
   }
 
-  /** Adds the edits, the versions that they overwrite, and those that only stamp a value again. */
-  void finish(List<Edit> edits, Set<Long> versions, Set<Edit> idle) throws Refusal {
+  /**
+   * Adds the edits, and those that only stamp a value again. Returns the highest version that they
+   * overwrite.
+   */
+  long finish(List<Edit> edits, Set<Edit> idle) throws Refusal {
+    long seen = 0;
     for (MemberValue value : withOtherForms()) {
       if (value.edit() instanceof Edit.MemberName text && text.present()) {
         EntrySize.checkMemberText(attr(), text.value());
@@ -93,11 +98,21 @@ final class MemberEditor {
         edits.add(repeated(value));
         idle.add(edits.getLast());
       }
-      versions.add(version(value));
+      seen = Math.max(seen, version(value));
     }
     if (replacement != null) {
       stored.noteKept(
           replacement.isEmpty() ? List.of() : replacement.size() > MOST_KEPT ? null : kept());
+    }
+    return seen;
+  }
+
+  /** Adds the stamp that each of its edits overwrites. */
+  void noteStamps(Map<ReadKey, Stamp> stamps) {
+    for (MemberValue value : withOtherForms()) {
+      Stamp held = stored.lastWord(value);
+      PendingEntry.Member recent = pending.get(value.key());
+      stamps.put(value.key(), recent != null && recent.stamp().beats(held) ? recent.stamp() : held);
     }
   }
 
@@ -116,7 +131,7 @@ final class MemberEditor {
    */
   private Edit repeated(MemberValue value) {
     if (spent.contains(value.key())) {
-      return LeastVersions.at(version(value) + 1, value.edit());
+      return value.at(version(value) + 1);
     }
     if (!(value.edit() instanceof Edit.Member link && link.present())) {
       return value.edit();
@@ -378,6 +393,9 @@ final class MemberEditor {
     if (recent.stamp().version() == storedVersion) {
       throw new StaleException(recent.usn());
     }
-    return recent.stamp().version() > storedVersion ? recent.value().present() : held;
+    boolean wins =
+        (recent.stamp().step() == null && recent.stamp().version() > storedVersion)
+            || recent.stamp().beats(stored.lastWord(value));
+    return wins ? recent.value().present() : held;
   }
 }

@@ -27,6 +27,13 @@ record MemberValue(MemberKind kind, ReadKey key, boolean present, Edit edit) {
     return new MemberValue(edit.kind(), key, edit.present(), edit);
   }
 
+  /** Its edit with a version of its own. */
+  Edit at(long version) {
+    return edit instanceof Edit.MemberName name
+        ? new Edit.MemberName(kind, name.key(), name.value(), present, version)
+        : new Edit.Member(kind, key.id(), present, version);
+  }
+
   MemberValue with(boolean nowPresent) {
     if (nowPresent == present) {
       return this;

@@ -17,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,30 +86,6 @@ final class OldValues {
         ? !reads.idleEdits().contains(edit)
             && (value.present() || !value.attribute().equals(BoundUrls.ATTR.name()))
         : edit instanceof Edit.Member || edit instanceof Edit.MemberName;
-  }
-
-  /** The same notes for edits that were made from the planned ones, some by restating them. */
-  List<Prior> moved(List<Prior> priors, Entry before, List<Edit> planned, List<Edit> made) {
-    Map<Edit, Prior> noted = new HashMap<>();
-    priors.forEach(prior -> noted.put(planned.get(prior.edit()), prior));
-    List<Prior> moved = new ArrayList<>(priors.size());
-    Set<String> restated = new HashSet<>();
-    for (Edit edit : made) {
-      if (edit instanceof Edit.Restate whole && !planned.contains(whole)) {
-        restated.add(whole.attribute());
-      }
-    }
-    noted
-        .keySet()
-        .removeIf(edit -> edit instanceof Edit.Value value && restated.contains(value.attribute()));
-    for (int i = 0; i < made.size(); i++) {
-      if (noted.get(made.get(i)) instanceof Prior prior) {
-        moved.add(new Prior(i, prior.kind(), prior.values()));
-      } else if (made.get(i) instanceof Edit.Restate whole && !planned.contains(whole)) {
-        moved.add(replaced(i, new Edit.Replace(whole.attribute(), whole.values()), before));
-      }
-    }
-    return moved;
   }
 
   private Prior replaced(int position, Edit.Replace edit, Entry before) {

@@ -3,6 +3,7 @@ package dev.ratchet.write;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.ratchet.model.Versions;
 import java.time.InstantSource;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
@@ -23,9 +24,6 @@ public final class Pauses implements AutoCloseable {
   /** In less time than this, a site acknowledges no write without a server that has kept up. */
   private static final long SHORTEST_STALL_MILLIS = 60;
 
-  /** In less time than this, no client gives a write up and saves another in a different site. */
-  static final long GIVING_UP_MILLIS = 120;
-
   private static final long TICK_MILLIS = 10;
 
   /** A missed tick. The site does not wait even for so long for a server that it has named late. */
@@ -39,7 +37,7 @@ public final class Pauses implements AutoCloseable {
   /**
    * How many stalls there have been, and when the last was noticed.
    *
-   * @param longOnes those that lasted for {@link #GIVING_UP_MILLIS}
+   * @param longOnes those that lasted for {@link Versions#GIVING_UP_MILLIS}
    */
   record Stalls(int count, int longOnes, long lastNoticedNanos, long lastLongNanos) {
     static final Stalls NONE = new Stalls(0, 0, 0, 0);
@@ -151,7 +149,7 @@ public final class Pauses implements AutoCloseable {
     if (gap >= SHORTEST_MILLIS) {
       notice("its clock jumped by " + gap + " ms");
     } else if (gap >= SHORTEST_STALL_MILLIS) {
-      stalled(gap >= GIVING_UP_MILLIS);
+      stalled(gap >= Versions.GIVING_UP_MILLIS);
     } else if (gap >= SHORTEST_GAP_MILLIS) {
       lastGapNanos = OptionalLong.of(nowNanos);
     }

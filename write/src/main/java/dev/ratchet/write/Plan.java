@@ -1,9 +1,10 @@
 package dev.ratchet.write;
 
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.state.change.Edit;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,15 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param before the entry that was edited, or null for an add
  * @param numbers the attributes that still need a number from the pool
  * @param seenVersion the highest version on anything that the write overwrites
- * @param memberVersions those of the member values that it overwrites
+ * @param memberStamps those of the member values that it overwrites, if its condition read them
  */
 record Plan(
     @Nullable Entry before,
     List<Edit> edits,
     List<PosixNumber> numbers,
     long seenVersion,
-    Set<Long> memberVersions) {
+    Map<ReadKey, Stamp> memberStamps) {
   Plan(@Nullable Entry before, List<Edit> edits, List<PosixNumber> numbers, long seenVersion) {
-    this(before, edits, numbers, seenVersion, Set.of());
+    this(before, edits, numbers, seenVersion, Map.of());
   }
 }

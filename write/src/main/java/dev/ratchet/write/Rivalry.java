@@ -6,7 +6,6 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.index.StrayReferences;
-import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -157,8 +155,8 @@ final class Rivalry {
         || type.equals(BoundUrls.ATTR.type());
   }
 
-  /** The stamps of the names by which a write has found its entry, its parent and its values. */
-  Set<Stamp> namesFound(ParsedWrite update, List<Edit> edits) {
+  /** The places of the entries by whose names a write has found its entry, parent and values. */
+  Set<ReadKey> placesFound(ParsedWrite update, List<Edit> edits) {
     Set<ReadKey> places = new HashSet<>();
     List<Dn> named =
         switch (update) {
@@ -171,10 +169,7 @@ final class Rivalry {
         .forEach(entry -> path(entry.id(), places));
     NameResolver resolver = new NameResolver(new EntryFinder(directory.published()));
     edits.forEach(edit -> namedBy(edit, resolver).forEach(id -> path(id, places)));
-    return places.stream()
-        .flatMap(place -> Stream.ofNullable(directory.get(place.id())))
-        .map(Entry::nameStamp)
-        .collect(Collectors.toSet());
+    return places;
   }
 
   /** The entry and those above it, since a name that has changed hands may mean another entry. */
@@ -184,7 +179,7 @@ final class Rivalry {
     }
   }
 
-  private static void names(Op op, Consumer<ReadKey> keys) {
+  static void names(Op op, Consumer<ReadKey> keys) {
     switch (op) {
       case Op.Add add -> keys.accept(ReadKey.name(add.name()));
       case Op.Rename rename -> keys.accept(ReadKey.name(rename.name()));

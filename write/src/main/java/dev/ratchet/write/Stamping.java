@@ -1,5 +1,6 @@
 package dev.ratchet.write;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
@@ -14,7 +15,20 @@ import java.util.function.Supplier;
  * @param run gives the one that will stamp it
  */
 record Stamping(
-    int format, Predicate<AttributeType> secret, Forgetting forgetting, Supplier<RunId> run) {
+    int format,
+    Predicate<AttributeType> secret,
+    Forgetting forgetting,
+    Supplier<RunId> run,
+    Condition condition) {
+
+  /**
+   * Whether {@link ConditionalEdits} puts its edits of the attribute above what the entry has. The
+   * change's version then need not pass that, so a counter's does not run ahead of the clock.
+   * Sign-ins go by the versions of an account's state, so those must rise.
+   */
+  boolean isPlaced(AttributeType type) {
+    return format >= Format.SIXTH && condition.reads(type) && !condition.isOfAccount(type);
+  }
 
   /**
    * Whether its adds and deletes merge. The account's state is operational, and so does not, but

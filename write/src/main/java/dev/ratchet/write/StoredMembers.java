@@ -15,6 +15,8 @@ import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.published.MemberList;
 import dev.ratchet.model.Format;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.state.EntryState;
@@ -87,6 +89,7 @@ final class StoredMembers {
   private final Map<Long, MemberValue> unbound = new HashMap<>(0);
   private final Map<ReadKey, Boolean> present = new HashMap<>();
   private final Map<ReadKey, Long> versions = new HashMap<>();
+  private final Map<ReadKey, Stamp> lastWords = new HashMap<>(0);
   private final Map<ReadKey, Long> beginnings = new HashMap<>(0);
   private final IdentityHashMap<List<byte[]>, Difference> differences = new IdentityHashMap<>(2);
   private List<MemberValue> listed = List.of();
@@ -264,6 +267,25 @@ final class StoredMembers {
 
   boolean mergesBeginnings() {
     return reads.stamping().format() >= Format.SIXTH;
+  }
+
+  /** The highest stamp that an edit of the value must beat. */
+  Stamp lastWord(MemberValue value) {
+    long version = version(value);
+    Stamp last = lastWords.computeIfAbsent(value.key(), _ -> storedStamp(value));
+    // Of what ended it in another form, only the version may be known.
+    return version > last.version() ? new Stamp(version, Long.MAX_VALUE, RunId.IMPORT, 0) : last;
+  }
+
+  private Stamp storedStamp(MemberValue value) {
+    if (group == null) {
+      return EntryState.IMPORTED;
+    } else if (value.edit() instanceof Edit.MemberName name) {
+      return group.lastWord(kind, name.key());
+    }
+    return directory.get(value.key().id()) instanceof Entry target
+        ? group.lastWord(kind, target)
+        : EntryState.IMPORTED;
   }
 
   /** {@link MemberLink#lastBegan} of a present reference, whose {@link #version} has been read. */

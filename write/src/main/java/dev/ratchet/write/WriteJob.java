@@ -4,6 +4,7 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Versions;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
@@ -38,6 +39,7 @@ final class WriteJob {
   private final WriteGuard guard;
   private final CompletableFuture<WriteResult> result = new CompletableFuture<>();
   private final @Nullable DoomedEntries doomed;
+  private final boolean beganLate;
   private @Nullable Filter assertion;
   private @Nullable OwnOperation own;
 
@@ -51,6 +53,7 @@ final class WriteJob {
     this.update = update;
     this.options = options;
     this.guard = guard;
+    beganLate = options.requester().waitedMillis() >= Versions.GIVING_UP_MILLIS;
     doomed = options.treeDelete() ? new DoomedEntries() : null;
     if (options.assertion() != null) {
       assertion = Filter.compile(options.assertion(), directory.schema());
@@ -152,9 +155,7 @@ final class WriteJob {
       if (!sets.contains(name)
           && (replaces
               ? members || Edit.perValue(name) || mod.attr().type().equals(Types.MEMBER_END)
-              : members
-                  && assertion != null
-                  && DependentEdits.readBy(this).test(mod.attr().type()))) {
+              : members && assertion != null && Condition.readBy(this).test(mod.attr().type()))) {
         sets.add(name);
       }
     }
@@ -166,10 +167,19 @@ final class WriteJob {
     return Counters.in(options.needsOwner() ? options.askedOf(update) : List.of());
   }
 
+  boolean hasCondition() {
+    return assertion != null || !counters().isEmpty();
+  }
+
   boolean swapsWithoutCondition() {
-    return assertion == null
-        && counters().isEmpty()
+    return options.needsOwner()
+        && !hasCondition()
         && Counters.swapAnyValue(options.askedOf(update));
+  }
+
+  /** Whether it had waited for long enough to be given up before its first try. */
+  boolean beganLate() {
+    return beganLate;
   }
 
   /** Whether a write of another entry can change the truth of its assertion. */

@@ -61,7 +61,7 @@ public final class Writer implements AutoCloseable {
   private final EntryTurns turns = new EntryTurns();
   private final LateWrites lateWrites;
   private final Departures departures;
-  private final WriteDates dates = new WriteDates();
+  private final RivalWrites rivals;
   private final Queue<Held> held = new ConcurrentLinkedQueue<>();
   private final Object startingHeld = new Object();
   private final Numbers numbers;
@@ -94,7 +94,8 @@ public final class Writer implements AutoCloseable {
     this.replica = replica;
     this.pauses = pauses;
     this.lateWrites = new LateWrites(pauses, replica, directory);
-    this.departures = new Departures(directory, replica, lateWrites);
+    this.departures = new Departures(directory, replica, lateWrites, secret);
+    this.rivals = new RivalWrites(new RivalKeys(directory));
     this.numbers = new Numbers(directory);
     this.forgetting = new Forgetting(replica);
     this.chores = new Chores(this, directory);
@@ -161,7 +162,7 @@ public final class Writer implements AutoCloseable {
     if (!change.control()) {
       pauses.changeMadeAt(change.stamp().timeMillis());
       lateWrites.journaled(usn, change);
-      dates.journaled(change, replica.timeMillis());
+      rivals.journaled(change, replica.timeMillis());
       if (change.weight() >= LargeWritePace.LARGE_BYTES && !tail.expects(change)) {
         largeWrites.arrived(change.weight());
       }
@@ -181,7 +182,7 @@ public final class Writer implements AutoCloseable {
   /** The same for a backlog's changes up to a USN. Writes are checked again once it is applied. */
   public void journaledInBulk(long lastUsn) {
     lateWrites.journaledInBulk(lastUsn);
-    dates.journaledInBulk(replica.timeMillis());
+    rivals.forget(replica.timeMillis());
     tail.addInBulk(lastUsn);
   }
 
@@ -225,10 +226,14 @@ public final class Writer implements AutoCloseable {
   }
 
   Reads newReads() {
-    return newReads(WriteOptions.NONE);
+    return newReads(WriteOptions.NONE, Condition.NONE);
   }
 
-  Reads newReads(WriteOptions options) {
+  Reads newReads(WriteJob job) {
+    return newReads(job.options(), Condition.of(job, secret));
+  }
+
+  private Reads newReads(WriteOptions options, Condition condition) {
     // The owner's changes have an origin of their own, which has said nothing as far as is known.
     Supplier<RunId> origin =
         () -> options.needsOwner() ? RunId.IMPORT : replica.sessionToken(0).run();
@@ -236,7 +241,7 @@ public final class Writer implements AutoCloseable {
         directory,
         dynamicGroups,
         hints,
-        new Stamping(replica.format(), secret, forgetting, origin),
+        new Stamping(replica.format(), secret, forgetting, origin, condition),
         options.requester());
   }
 
@@ -248,8 +253,8 @@ public final class Writer implements AutoCloseable {
     return lateWrites;
   }
 
-  WriteDates dates() {
-    return dates;
+  RivalWrites rivals() {
+    return rivals;
   }
 
   Tail tail() {

@@ -10,9 +10,14 @@ import static dev.ratchet.write.fixture.WritableStore.person;
 import static dev.ratchet.write.fixture.WritableStore.waited;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.Filter;
+import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.write.request.Requester;
 import dev.ratchet.write.request.WriteOptions;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -152,22 +157,120 @@ class OvertakenWritesTest extends StallingServer {
   }
 
   @Test
-  void anAddBelowItsTopDoesNotOvertakeATreeDelete() throws InterruptedException {
+  void anAddBelowItsTopDoesNotOvertakeATreeDeleteThatHasBegun() throws Exception {
+    AtomicLong waited = new AtomicLong();
+    Requester listing =
+        new Requester() {
+          @Override
+          public void requireWaiting() {}
+
+          @Override
+          public long waitedMillis() {
+            return waited.getAndSet(500);
+          }
+        };
     here.core.pass(500);
-    here.core.hold();
-    long checks = here.core.checks();
-    var add = here.start(person("uid=new,ou=lab,o=h"));
-    here.core.awaitCheck(checks + 1);
-    var tree = here.start(delete("ou=lab,o=h"), TREE_DELETE.forRequester(waited(500)));
-    here.core.awaitCheck(checks + 2);
-    here.core.release();
-    assertThat(List.of(add, tree)).allMatch(write -> write.join().saved());
+    here.saveAsClient(person("uid=new,ou=lab,o=h"));
+    assertThat(here.start(delete("ou=lab,o=h"), TREE_DELETE.forRequester(listing)).join().code())
+        .isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4200})
+  void aNewerEditBelowItsTopOvertakesATreeDelete(int others) throws Exception {
+    IntStream.range(0, others).forEach(n -> here.save(person("uid=u" + n + ",ou=lab,o=h")));
+    here.core.pass(500);
+    here.saveAsClient(modify(CAT, "replace: title|title: newer"));
+    here.core.pass(500);
+    assertThat(
+            here.start(delete("ou=lab,o=h"), TREE_DELETE.forRequester(waited(1000))).join().code())
+        .isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(
+            here.start(delete("ou=lab,o=h"), TREE_DELETE.forRequester(waited(500))).join().code())
+        .isEqualTo(ResultCode.SUCCESS);
   }
 
   @Test
-  void unlessItCameWhileTheDeleteWaitedToBegin() {
+  void aNewerMembershipOvertakesTheDeleteOfItsGroupAndOfItsMember() throws Exception {
     here.core.pass(500);
-    here.save(person("uid=new,ou=lab,o=h"));
+    here.saveAsClient(modify(NURSES, "add: member|member: " + CAT));
+    here.core.pass(500);
+    assertThat(afterWaiting(1000, delete(NURSES))).isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(afterWaiting(1000, delete(CAT))).isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(afterWaiting(1000, delete(BOB))).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void whatAServerWritesOfItsOwnAccordOvertakesNoDelete() {
+    here.core.pass(500);
+    here.save(modify(BOB, "replace: title|title: by the server"));
+    here.core.pass(500);
+    assertThat(afterWaiting(1000, delete(BOB))).isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void aConditionalDeleteIsOvertakenOnlyInWhatItsConditionHasNotJudged() throws Exception {
+    here.core.pass(500);
+    here.saveAsClient(
+        modify(BOB, "replace: title|title: leaver"),
+        modify(CAT, "replace: title|title: leaver|-|replace: sn|sn: Newer"));
+    here.core.pass(500);
+    WriteOptions ifLeaver =
+        WriteOptions.NONE
+            .asserting(Filter.create("(title=leaver)"))
+            .needingOwner()
+            .forRequester(waited(1000));
+    assertThat(here.start(delete(BOB), ifLeaver).join().code()).isEqualTo(ResultCode.SUCCESS);
+    assertThat(here.start(delete(CAT), ifLeaver).join().code()).isEqualTo(ResultCode.UNAVAILABLE);
+  }
+
+  @Test
+  void theRemovalOfAnEndOvertakesANewEndThoughItIsCondensedSince() {
+    for (int year = 2031; year < 2060; year++) {
+      here.save(
+          modify(NURSES, endOf(ANN, "add", year)), modify(NURSES, endOf(ANN, "delete", year)));
+    }
+    here.save(modify(NURSES, endOf(ANN, "add", 2090)));
+    here.core.pass(500);
+    here.save(modify(NURSES, endOf(ANN, "delete", 2090)));
+    here.save(modify(NURSES, "add: description|description: " + "x".repeat(5000)));
+    here.save(modify(NURSES, "delete: description|description: " + "x".repeat(5000)));
+    here.save(modify(NURSES, "add: description|description: condenses"));
+    here.core.pass(500);
+    assertThat(afterWaiting(1000, modify(NURSES, endOf(ANN, "add", 2080))))
+        .isEqualTo(ResultCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aChangeThatCameInABacklogIsToldByItsStamps() {
+    there.core.pass(500);
+    there.save(modify(ANN, "replace: title|title: newer"));
+    here.core.pass(1000);
+    here.core.pullInBulk(there.core, (usn, changes) -> here.directory.apply(usn, changes).join());
+    assertThat(afterWaiting(1000, modify(ANN, "replace: title|title: older")))
+        .isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(afterWaiting(1000, delete(ANN))).isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(List.of("One", "Two"))
+        .map(sn -> afterWaiting(1000, modify(ANN, "replace: sn|sn: " + sn)))
+        .containsOnly(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void aNoticeOvertakesAWriteOfItsAttribute() throws Exception {
+    here.core.pass(1000);
+    here.announce(
+        modify(ANN, "replace: title|title: newer"),
+        WriteOptions.NONE.asserting(Filter.create("(title=*)")));
+    assertThat(afterWaiting(1000, modify(ANN, "replace: title|title: older")))
+        .isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(afterWaiting(1000, modify(ANN, "replace: sn|sn: Older")))
+        .isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void anAddThatCameWhileATreeDeleteWaitedToBeginOvertakesIt() throws LDAPException {
+    here.core.pass(500);
+    here.saveAsClient(person("uid=new,ou=lab,o=h"));
     here.core.pass(500);
     var tree = here.start(delete("ou=lab,o=h"), TREE_DELETE.forRequester(waited(1000)));
     assertThat(tree.join().code()).isEqualTo(ResultCode.UNAVAILABLE);
@@ -188,9 +291,9 @@ class OvertakenWritesTest extends StallingServer {
   }
 
   @Test
-  void aNewerEditOvertakesADeleteAndOneThatWasAheadOfItDoesNot() {
+  void aNewerEditOvertakesADeleteAndOneThatWasAheadOfItDoesNot() throws LDAPException {
     here.core.pass(500);
-    here.save(
+    here.saveAsClient(
         modify(ANN, "replace: title|title: rehired"),
         modify(BOB, "add: description|description: rehired"));
     here.core.pass(500);

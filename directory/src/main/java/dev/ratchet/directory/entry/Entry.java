@@ -395,11 +395,22 @@ public final class Entry implements FilterTarget {
   }
 
   public long version(MemberKind kind, Entry target) {
-    return new Members(lookup).version(id(), kind, target);
+    return lastWord(kind, target).version();
   }
 
   public long version(MemberKind kind, byte[] key) {
-    return row.hasMembers(kind) ? new Members(lookup).version(id(), kind, key) : 0;
+    return lastWord(kind, key).version();
+  }
+
+  /** The highest stamp that an edit of that member must beat. */
+  public Stamp lastWord(MemberKind kind, Entry target) {
+    return new Members(lookup).lastWord(id(), kind, target);
+  }
+
+  public Stamp lastWord(MemberKind kind, byte[] key) {
+    return row.hasMembers(kind)
+        ? new Members(lookup).lastWord(id(), kind, key)
+        : EntryState.IMPORTED;
   }
 
   /**

@@ -4,8 +4,10 @@ import dev.ratchet.directory.index.IdStream;
 import dev.ratchet.directory.published.MemberList;
 import dev.ratchet.directory.published.MemberLists;
 import dev.ratchet.directory.published.PublishedState;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.state.EntryState;
 import dev.ratchet.state.MemberLink;
 import dev.ratchet.state.Row;
 import dev.ratchet.state.change.Edit;
@@ -183,23 +185,29 @@ public final class Members {
     }
   }
 
-  /** The highest version that an edit of a member's link must beat. */
-  long version(long group, MemberKind kind, Entry member) {
-    return Math.max(
-        member.state().link(group, kind) instanceof MemberLink link ? link.stamp().version() : 0,
-        overruled.version(group, kind, MemberTexts.key(member.dn()), member));
+  /** The highest stamp that an edit of a member's link must beat. */
+  Stamp lastWord(long group, MemberKind kind, Entry member) {
+    return higher(
+        member.state().link(group, kind) instanceof MemberLink link
+            ? link.stamp()
+            : EntryState.IMPORTED,
+        overruled.lastRemoval(group, kind, MemberTexts.key(member.dn()), member));
   }
 
   /** The same for the text with that key. */
-  long version(long group, MemberKind kind, byte[] key) {
+  Stamp lastWord(long group, MemberKind kind, byte[] key) {
     // A value with a UID may have been removed under any RDN that its entry has had.
     Entry holder =
         UidValue.of(kind, key) instanceof UidValue parts
             ? lookup.entry(new NameResolver(lookup).idOf(parts.name()))
             : null;
-    return Math.max(
-        texts.get(group, kind, key) instanceof MemberText own ? own.stamp().version() : 0,
-        overruled.version(group, kind, key, holder));
+    return higher(
+        texts.get(group, kind, key) instanceof MemberText own ? own.stamp() : EntryState.IMPORTED,
+        overruled.lastRemoval(group, kind, key, holder));
+  }
+
+  private static Stamp higher(Stamp one, Stamp other) {
+    return one.beats(other) ? one : other;
   }
 
   boolean hasName(long group, MemberKind kind, byte[] key) {

@@ -169,9 +169,9 @@ final class OverruledMembers {
         : groups;
   }
 
-  /** The highest version that an add of a value may have to beat, besides its own form's. */
-  long version(long group, MemberKind kind, byte[] key, @Nullable Entry holder) {
-    return removedTexts(group, kind, () -> NameSpans.of(store, key, holder)).highestVersion();
+  /** The highest stamp that an add of a value may have to beat, besides its own form's. */
+  Stamp lastRemoval(long group, MemberKind kind, byte[] key, @Nullable Entry holder) {
+    return removedTexts(group, kind, () -> NameSpans.of(store, key, holder)).latest;
   }
 
   private RemovedTexts removedTexts(long group, MemberKind kind, Supplier<NameSpans> spans) {
@@ -220,10 +220,6 @@ final class OverruledMembers {
       texts.sort(Comparator.comparing(NamedMember::stamp));
       unresolved = texts;
       latest = texts.isEmpty() ? EntryState.IMPORTED : texts.getLast().stamp();
-    }
-
-    long highestVersion() {
-      return latest.version();
     }
 
     boolean anyAfter(Stamp stamp) {

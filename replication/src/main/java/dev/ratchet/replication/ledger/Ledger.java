@@ -50,6 +50,7 @@ public final class Ledger {
   private final Claims claims = new Claims();
   private final OwnerClaims ownerClaims = new OwnerClaims();
   private final Intents intents = new Intents(vector);
+  private final OpenNotices notices = new OpenNotices();
   private final Lineage lineage = new Lineage();
   private final Map<String, Sighting> sightings = new TreeMap<>();
   private final Map<UUID, RunId> presences = new HashMap<>();
@@ -195,6 +196,7 @@ public final class Ledger {
         case Control.OwnerResignation resignation -> ownerClaims.resign(resignation.claim());
         case Control.Succession succession -> intents.add(succession);
         case Control.Intent intent -> intents.add(intent);
+        case Control.Notices record -> notices.add(record);
         case Proposal proposal -> electorate.propose(change.stamp(), proposal.voters());
         case Settlement settlement -> electorate.settle(settlement.proposal());
         case Control.ServerList list -> serverLists.put(list, change.stamp());
@@ -214,6 +216,7 @@ public final class Ledger {
     electorate.clear();
     ownerClaims.clear();
     intents.clear();
+    notices.clear();
     siteLists.clear();
     sightings.clear();
     claims.skip(next.skippedPools(), next.windowStart());
@@ -347,6 +350,10 @@ public final class Ledger {
     return intents;
   }
 
+  public OpenNotices notices() {
+    return notices;
+  }
+
   public Lineage lineage() {
     return lineage;
   }
@@ -419,6 +426,9 @@ public final class Ledger {
     if (format >= Format.FIFTH) {
       intents.write(out);
     }
+    if (format >= Format.SIXTH) {
+      notices.write(out);
+    }
     siteLists.write(out);
     summaryBytes = out.size();
     return out.toArray();
@@ -473,6 +483,9 @@ public final class Ledger {
     }
     if (format >= Format.FIFTH) {
       intents.read(in);
+    }
+    if (format >= Format.SIXTH) {
+      notices.read(in);
     }
     siteLists.read(in);
   }

@@ -2,6 +2,8 @@ package dev.ratchet.replication.ledger;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Sha256;
 import dev.ratchet.model.Stamp;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,13 @@ public final class OwnerClaims {
   /** Whether a run may still hold a lease under a claim below the highest. */
   public boolean hasUnresignedRival() {
     return claims.size() == KEPT && !claims.firstEntry().getValue().resigned;
+  }
+
+  /** That of the changes which are made under a claim. No server runs under it. */
+  public static RunId originOf(Stamp claim) {
+    ByteWriter name = new ByteWriter();
+    claim.write(name);
+    return RunId.read(new ByteReader(Sha256.newDigest().digest(name.toArray())));
   }
 
   public long nextVersion() {

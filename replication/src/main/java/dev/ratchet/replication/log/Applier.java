@@ -1,5 +1,6 @@
 package dev.ratchet.replication.log;
 
+import dev.ratchet.model.Cell;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.model.Invariant;
@@ -18,6 +19,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 
 /**
  * Feeds the store, and keeps the shown vector. While clients can read, it applies only what is
@@ -99,6 +101,11 @@ public final class Applier {
     if (watchesTail()) {
       store.journaledInBulk(placed.lastUsn());
     }
+  }
+
+  /** See {@link Store#cellsOf}. */
+  public List<Cell> cellsOf(Change change, LongPredicate entries) {
+    return store.cellsOf(change, entries);
   }
 
   /** Whether the store is in the middle of a long replay. */

@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  * answers name the sites that the wave has reached. Those that the tree has missed are then asked
  * directly, each for itself alone.
  *
+ * <p>A wave may follow a record of notices. Each server then answers once it shows that, and so
+ * hands over all that it had journaled before. Where the wave enters a site, it waits until the
+ * whole site does. A site that takes too long is only heard.
+ *
  * <p>A server has one wave of its own under way at a time, and its callers share it.
  */
 final class ClusterCatchUp {
@@ -35,12 +39,22 @@ final class ClusterCatchUp {
     final Position name;
     final @Nullable Peer asker;
     final long dueAt;
+    final long noticeUsn;
     final Set<Peer> asked = new HashSet<>();
 
     /** The answers whose changes have yet to come. */
     final Map<Peer, Gathered> answers = new LinkedHashMap<>();
 
     final Set<String> sites = new TreeSet<>();
+
+    /** Those of them that have shown the record. */
+    final Set<String> noticed = new TreeSet<>();
+
+    /** Whether this server's site has been asked to show the record, and has yet to answer. */
+    boolean awaitsNotice;
+
+    /** This journal's end when it was first seen to hold the record, or 0. */
+    long heldUsn;
 
     /** Whether it asks only for this server's site, and so goes no further. */
     boolean direct;
@@ -59,7 +73,8 @@ final class ClusterCatchUp {
     /** Whether it has gone on without a line that is alive but full, here or further on. */
     boolean blocked;
 
-    Wave(Position name, @Nullable Peer asker, long dueAt) {
+    Wave(Position name, long noticeUsn, @Nullable Peer asker, long dueAt) {
+      this.noticeUsn = noticeUsn;
       this.name = name;
       this.asker = asker;
       this.dueAt = dueAt;
@@ -85,6 +100,9 @@ final class ClusterCatchUp {
   private final List<WaveWaiter> current = new ArrayList<>();
   private @Nullable Wave own;
   private long count;
+  private long nextNoticeUsn;
+  private boolean twoSites;
+  private boolean leftOut;
   private long showUsn;
   private long syncedUsn;
   private long syncedAt;
@@ -96,7 +114,8 @@ final class ClusterCatchUp {
     this.peers = peers;
   }
 
-  void await(WaveWaiter waiter) {
+  void await(WaveWaiter waiter, long noticeUsn) {
+    nextNoticeUsn = Math.max(nextNoticeUsn, noticeUsn);
     next.add(waiter);
   }
 
@@ -105,13 +124,14 @@ final class ClusterCatchUp {
       unacknowledged.remove(peer);
     }
     if (peer.run().equals(gather.wave().run()) && !peer.isInTree()) {
-      Wave part = new Wave(gather.wave(), peer, self.now() + self.timing().question());
+      Wave part =
+          new Wave(gather.wave(), gather.noticeUsn(), peer, self.now() + self.timing().question());
       part.direct = true;
       direct.add(part);
     } else if (waves.containsKey(gather.wave())) {
       peer.send(nothing(gather.wave()));
     } else {
-      join(gather.wave(), peer);
+      join(gather.wave(), gather.noticeUsn(), peer);
     }
   }
 
@@ -123,8 +143,8 @@ final class ClusterCatchUp {
     }
   }
 
-  private Wave join(Position name, @Nullable Peer asker) {
-    Wave wave = new Wave(name, asker, self.now() + self.timing().question());
+  private Wave join(Position name, long noticeUsn, @Nullable Peer asker) {
+    Wave wave = new Wave(name, noticeUsn, asker, self.now() + self.timing().question());
     waves.put(name, wave);
     open.put(name, wave);
     return wave;
@@ -133,10 +153,10 @@ final class ClusterCatchUp {
   /**
    * Nothing in this journal after {@code savedUsn} can have been acknowledged on this server's
    * word.
-   *
-   * @param site calls back with true once this server shows all that its site has acknowledged
    */
-  void advance(boolean twoSites, long savedUsn, Consumer<SessionWaiter> site) {
+  void advance(boolean twoSites, long savedUsn, SiteWord site, boolean leftOut) {
+    this.twoSites = twoSites;
+    this.leftOut = leftOut;
     if (log.durableUsn() != syncedUsn || log.lastUsn() == syncedUsn) {
       syncedUsn = log.durableUsn();
       syncedAt = self.now();
@@ -149,8 +169,9 @@ final class ClusterCatchUp {
     if (own == null && !next.isEmpty()) {
       current.addAll(next);
       next.clear();
-      if (twoSites) {
-        own = join(new Position(self.run(), ++count), null);
+      if (twoSites || nextNoticeUsn > 0) {
+        own = join(new Position(self.run(), ++count), nextNoticeUsn, null);
+        nextNoticeUsn = 0;
         showUsn = -1;
       } else {
         finishWith(Set.of(self.settings().site()));
@@ -167,7 +188,7 @@ final class ClusterCatchUp {
   }
 
   /** Returns whether this server's part is over. */
-  private boolean advance(Wave wave, long savedUsn, Consumer<SessionWaiter> site) {
+  private boolean advance(Wave wave, long savedUsn, SiteWord site) {
     Position name = wave.name;
     boolean isNew = !wave.spread;
     if (isNew) {
@@ -180,7 +201,14 @@ final class ClusterCatchUp {
           ask(peer, wave);
         }
       }
+      if (!twoSites && wave.asker == null) {
+        // A small site by itself has no tree.
+        peers.all().stream()
+            .filter(peer -> peer.isLocal() && peer.isServing() && !peer.isInTree())
+            .forEach(peer -> ask(peer, wave));
+      }
     }
+    boolean waitsForNotice = waitsForNotice(wave, site);
     // The wave goes on without a quiet neighbour, and may then miss sites.
     wave.answers.entrySet().removeIf(entry -> holds(entry.getKey(), entry.getValue(), wave));
     wave.asked.removeIf(peer -> goesOnWithout(peer, wave));
@@ -188,27 +216,28 @@ final class ClusterCatchUp {
       askMissedSites(wave);
     }
     boolean hangs = self.now() - syncedAt > self.timing().reach();
-    wave.gathered = wave.hasAll() && (hangs || !waitsForOwnSite(wave));
+    wave.gathered = wave.hasAll() && (hangs || !(waitsForOwnSite(wave) || waitsForNotice));
     if (wave.gathered && wave.asker instanceof Peer asker) {
       asker.outbound().hurry();
       // A server whose disk hangs could deliver nothing.
       asker.send(
           hangs
-              ? new Gathered(name, 0, List.of(), wave.blocked)
+              ? new Gathered(name, 0, List.of(), wave.blocked, List.of())
               : new Gathered(
                   name,
                   wave.relaysUnshown ? log.lastUsn() : savedUsn,
                   List.copyOf(wave.sites),
-                  wave.blocked));
+                  wave.blocked,
+                  List.copyOf(wave.noticed)));
     }
     if (isNew && !wave.gathered && wave.asker instanceof Peer asker && acknowledges(asker)) {
-      asker.send(new Gather(name));
+      asker.send(new Gather(name, wave.noticeUsn));
     }
     return wave.gathered || self.reached(wave.dueAt);
   }
 
   /** The smaller part of a split site may lack what the larger has saved, and must not name it. */
-  private void nameOwnSite(Wave wave, Consumer<SessionWaiter> site) {
+  private void nameOwnSite(Wave wave, SiteWord site) {
     // Safety rule: owner-hears-sites.
     SessionWaiter naming =
         current -> {
@@ -223,8 +252,38 @@ final class ClusterCatchUp {
       // Its callers wait for their own site themselves.
       naming.finish(true);
     } else {
-      site.accept(naming);
+      site.speak(0, naming);
     }
+  }
+
+  private boolean waitsForNotice(Wave wave, SiteWord site) {
+    if (wave.noticeUsn == 0 || !self.isServing()) {
+      return false;
+    }
+    boolean enters = wave.asker == null || !wave.asker.isLocal();
+    if (wave.heldUsn == 0 && log.ledger().vector().head(wave.name.run()) >= wave.noticeUsn) {
+      wave.heldUsn = wave.asker == null ? wave.noticeUsn : log.lastUsn();
+      log.hurryToWitnesses();
+      wave.asked.forEach(peer -> peer.outbound().hurry());
+      if (enters) {
+        wave.awaitsNotice = true;
+        site.speak(wave.heldUsn, shown -> noteNotice(wave, shown));
+      }
+    }
+    // Safety rule: lift-or-step.
+    boolean waits =
+        enters
+            ? wave.heldUsn == 0 || wave.awaitsNotice
+            : !leftOut && (wave.heldUsn == 0 || applier.appliedUsn() < wave.heldUsn);
+    return waits && !self.reached(wave.dueAt - self.timing().question() / 2);
+  }
+
+  private void noteNotice(Wave wave, boolean shown) {
+    wave.awaitsNotice = false;
+    if (shown) {
+      wave.noticed.add(self.settings().site());
+    }
+    self.again();
   }
 
   /** Only the server at which the wave enters a site waits, and any mate's word will do. */
@@ -261,6 +320,7 @@ final class ClusterCatchUp {
     boolean held = peer.inbound().need(answer.lastUsn());
     if (held) {
       wave.sites.addAll(answer.sites());
+      wave.noticed.addAll(answer.noticed());
       wave.relaysUnshown |= !applier.shows(peer.run(), answer.lastUsn());
     }
     return held;
@@ -268,7 +328,7 @@ final class ClusterCatchUp {
 
   /** For a wave that comes round again. */
   private static Gathered nothing(Position wave) {
-    return new Gathered(wave, 0, List.of(), false);
+    return new Gathered(wave, 0, List.of(), false, List.of());
   }
 
   private void ask(Peer peer, Wave wave) {
@@ -279,7 +339,7 @@ final class ClusterCatchUp {
     if (acknowledges(peer)) {
       unacknowledged.putIfAbsent(peer, self.now());
     }
-    peer.send(new Gather(wave.name));
+    peer.send(new Gather(wave.name, wave.noticeUsn));
   }
 
   /** A site can be in another tree, or beyond a full line. A dial serves the next wave. */
@@ -311,6 +371,9 @@ final class ClusterCatchUp {
     if (wave.gathered && wave.blocked && saveInEachOther(sitesBut(wave.sites))) {
       fail(wave.sites);
     } else if (wave.gathered && applier.appliedUsn() >= showUsn) {
+      if (wave.noticeUsn > 0 && sitesBut(wave.noticed).isEmpty()) {
+        current.forEach(WaveWaiter::noticed);
+      }
       finishWith(wave.sites);
     } else if (self.reached(wave.dueAt)) {
       fail(wave.sites);

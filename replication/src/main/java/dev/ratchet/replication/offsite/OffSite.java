@@ -25,7 +25,6 @@ import dev.ratchet.replication.wire.Message.Relayed;
 import dev.ratchet.replication.wire.Message.WanNews;
 import dev.ratchet.replication.wire.Message.WayOut;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run's part in getting its site's changes into a second site. */
@@ -137,9 +136,9 @@ public final class OffSite {
    * Tells the applier how far it may show. Comes after all that adds to the journal.
    *
    * @param joined whether the gate has its answers, so that this server takes part in the tree
-   * @param site calls back with true once this server shows all that its site has acknowledged
+   * @param leftOut whether the site goes on without this server
    */
-  public void advance(boolean joined, Consumer<SessionWaiter> site) {
+  public void advance(boolean joined, SiteWord site, boolean leftOut) {
     // Safety rule: saved-off-site.
     listens = joined && savesInTwoSites();
     if (listens) {
@@ -160,8 +159,9 @@ public final class OffSite {
       lastWrites.advance(ways.flow().moves());
     }
     refresh.advance(savesInTwoSites() && !isolation.isAlone());
-    catchUp.advance(
-        savesInTwoSites(), Math.clamp(allowedUsn, applier.appliedUsn(), log.lastUsn()), site);
+    long savedUsn =
+        Math.clamp(savesInTwoSites() ? allowedUsn : 0, applier.appliedUsn(), log.lastUsn());
+    catchUp.advance(savesInTwoSites(), savedUsn, site, leftOut);
     advancePace();
   }
 
@@ -337,12 +337,16 @@ public final class OffSite {
 
   /** Calls back once this server shows what every other site has acknowledged by now. */
   public void catchUp(SessionWaiter waiter) {
-    sendWave(WaveWaiter.forAllSites(waiter));
+    sendWave(WaveWaiter.forAllSites(waiter), 0);
   }
 
-  /** The same, for as many sites as can be heard. */
-  public void sendWave(WaveWaiter waiter) {
-    catchUp.await(waiter);
+  /**
+   * The same, for as many sites as can be heard.
+   *
+   * @param noticeUsn that of a record of this run which each site is to show first, or 0
+   */
+  public void sendWave(WaveWaiter waiter, long noticeUsn) {
+    catchUp.await(waiter, noticeUsn);
   }
 
   public boolean isAlone() {

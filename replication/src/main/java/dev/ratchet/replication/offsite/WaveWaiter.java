@@ -3,8 +3,17 @@ package dev.ratchet.replication.offsite;
 import dev.ratchet.model.SessionWaiter;
 import java.util.Set;
 
-/** Waits for this server to catch up with the other sites. One method is called, once. */
+/**
+ * Waits for this server to catch up with the other sites. One of its last two methods is called,
+ * once.
+ */
 public interface WaveWaiter {
+  /**
+   * Comes before {@link #caughtUp} if every site has shown the record that the wave followed, and
+   * this server has all that they showed before it.
+   */
+  default void noticed() {}
+
   /**
    * It shows all that the other sites had acknowledged, apart from these, which it did not hear.
    */

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 
 /**
  * Takes this server's requests to the owner. A request leaves only once the owner has said that it
@@ -23,13 +24,23 @@ import java.util.Set;
  */
 final class Forwarding {
   /** {@code reached} says that an owner has had it, and has let it go. */
-  private record Waiting(OwnerRequest request, long since, boolean reached) {
+  private record Waiting(OwnerRequest request, Executor here, long since, boolean reached) {
     Waiting returned() {
-      return new Waiting(request, since, true);
+      return new Waiting(request, here, since, true);
     }
   }
 
   private record Sent(Waiting waiting, Peer owner) {}
+
+  /** A request that this server, as the owner, holds for {@link PlainWrites}. */
+  private static final class Kept {
+    final Waiting waiting;
+    Runnable closing = () -> {};
+
+    Kept(Waiting waiting) {
+      this.waiting = waiting;
+    }
+  }
 
   private record Finished(OwnerRequest request, Runnable answer) {}
 
@@ -38,8 +49,7 @@ final class Forwarding {
   private final OwnerSearch search;
   private final PlainWrites plainWrites;
 
-  /** The requests that this server, as the owner, holds for {@link PlainWrites}. */
-  private final Deque<Waiting> kept = new ArrayDeque<>();
+  private final Deque<Kept> kept = new ArrayDeque<>();
 
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
@@ -58,11 +68,11 @@ final class Forwarding {
     this.search = search;
   }
 
-  void submit(OwnerRequest request) {
+  void submit(OwnerRequest request, Executor here) {
     if (!self.isServing() || closed) {
       turnAway(request);
     } else {
-      waiting.add(new Waiting(request, self.now(), false));
+      waiting.add(new Waiting(request, here, self.now(), false));
     }
   }
 
@@ -146,24 +156,31 @@ final class Forwarding {
     String address = found.address();
     OwnerRequest request = next.request;
     if (address.equals(self.address())) {
-      kept.add(next);
-      plainWrites.await(this::releaseOldest);
+      Kept own = new Kept(next);
+      kept.add(own);
+      own.closing = plainWrites.await(request.notices(), this::releaseOldest);
     } else if (peers.find(address) instanceof Peer owner
         && request.encode() instanceof byte[] bytes) {
       sent.put(++lastId, new Sent(next, owner));
-      owner.send(new Forward(lastId, found.uptime(), bytes));
+      owner.send(new Forward(lastId, found.uptime(), bytes, request.notices()));
     } else {
       fail(request, false);
     }
   }
 
   private void releaseOldest(boolean caughtUp) {
-    Waiting oldest = kept.remove();
+    Kept oldest = kept.remove();
     if (caughtUp) {
-      finished.add(new Finished(oldest.request, oldest.request::runHere));
+      finished.add(new Finished(oldest.waiting.request, () -> runHere(oldest)));
     } else {
-      waiting.add(oldest.returned());
+      oldest.closing.run();
+      waiting.add(oldest.waiting.returned());
     }
+  }
+
+  private static void runHere(Kept own) {
+    own.waiting.request.whenOver(() -> own.waiting.here.execute(own.closing));
+    own.waiting.request.runHere();
   }
 
   private void turnAway(OwnerRequest request) {
@@ -188,7 +205,7 @@ final class Forwarding {
     waiting.forEach(each -> each.request.failed(true));
     sent.values().forEach(each -> each.waiting.request.failed(true));
     finished.forEach(each -> each.request.failed(true));
-    kept.forEach(each -> each.request.failed(true));
+    kept.forEach(each -> each.waiting.request.failed(true));
     kept.clear();
     waiting.clear();
     sent.clear();

@@ -1,12 +1,12 @@
 package dev.ratchet.replication.owner;
 
-import dev.ratchet.model.ByteReader;
-import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
-import dev.ratchet.model.Sha256;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
+import dev.ratchet.model.WriteNotice;
+import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.ledger.OwnerClaims;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.record.Control;
 import java.util.ArrayDeque;
@@ -27,6 +27,7 @@ final class IntentQueue {
   /** Every server keeps the open intents in memory, and in its summary. */
   private static final int MOST_OPEN_WEIGHT = 4 << 20;
 
+  final Announcer announcer;
   private final Log log;
   private final Stamp claim;
   private final RunId origin;
@@ -38,13 +39,11 @@ final class IntentQueue {
   private long lastUsn;
 
   /** The claim's ballot has passed, so the journal has every intent that was ever committed. */
-  IntentQueue(Log log, Stamp claim) {
+  IntentQueue(LocalRun self, Log log, Stamp claim) {
     // Safety rule: owner-succeeds.
     this.log = log;
     this.claim = claim;
-    ByteWriter name = new ByteWriter();
-    claim.write(name);
-    origin = RunId.read(new ByteReader(Sha256.newDigest().digest(name.toArray())));
+    origin = OwnerClaims.originOf(claim);
 
     List<Change> inherited = List.copyOf(log.ledger().intents().open());
     lastUsn = log.originate(0, new Control.Succession(claim, inherited)).originUsn();
@@ -57,6 +56,7 @@ final class IntentQueue {
         inheritedUsn = log.lastUsn();
       });
     }
+    announcer = new Announcer(self, log, claim, this::afterAll);
   }
 
   /** The journal has all the changes of earlier owners up to here. Unbounded until it has. */
@@ -79,7 +79,7 @@ final class IntentQueue {
 
   /** What a write is checked with in the sequencer's turn. */
   Write.Draft draft(Write.Draft turn) {
-    return new Deferring(turn, origin, intended);
+    return new Deferring(turn, origin, intended, announcer);
   }
 
   /** Journals the intent. Once that is committed, {@code enactor} must journal the change. */
@@ -95,6 +95,7 @@ final class IntentQueue {
     afterAll(() -> {
       weight -= intended.remove().weight();
       enactor.accept(change);
+      announcer.lifted(accepted.lifts());
     });
   }
 
@@ -110,7 +111,8 @@ final class IntentQueue {
     }
   }
 
-  private record Deferring(Write.Draft turn, RunId run, SequencedCollection<Change> intended)
+  private record Deferring(
+      Write.Draft turn, RunId run, SequencedCollection<Change> intended, Announcer announcer)
       implements Write.Draft {
     @Override
     public long usn() {
@@ -130,6 +132,11 @@ final class IntentQueue {
     @Override
     public long takeId() {
       return turn.takeId();
+    }
+
+    @Override
+    public List<WriteNotice> notices() {
+      return announcer.confirmed();
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.ratchet.replication.owner;
 
 import dev.ratchet.model.Change;
 import dev.ratchet.model.OwnerRequest;
-import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Write;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.Peer;
@@ -10,6 +9,7 @@ import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.offsite.OffSite;
+import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.wire.Message.Fate;
 import dev.ratchet.replication.wire.Message.Forward;
 import dev.ratchet.replication.wire.Message.Forwarded;
@@ -18,8 +18,10 @@ import dev.ratchet.replication.wire.Message.OwnerMessage;
 import dev.ratchet.replication.wire.Message.OwnerReply;
 import dev.ratchet.replication.wire.Message.Withdraw;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ public final class Owner {
     private final Peer sender;
     private final Forward forward;
     private volatile boolean withdrawn;
+    private Runnable closing = () -> {};
 
     private Incoming(Peer sender, Forward forward) {
       this.sender = sender;
@@ -64,6 +67,7 @@ public final class Owner {
 
     private void reply(Fate fate, byte[] answer) {
       unanswered.remove(this);
+      closing.run();
       if (!sender.isClosed()) {
         sender.send(new Forwarded(forward.id(), fate, answer));
       }
@@ -83,8 +87,8 @@ public final class Owner {
   private final Set<Incoming> unanswered = new LinkedHashSet<>();
   private boolean yields;
   private long resignedUsn;
-  private @Nullable Stamp oldestIntent;
-  private long oldestIntentSince;
+  private @Nullable Object unfinished;
+  private long unfinishedSince;
   private volatile boolean retired = true;
 
   public Owner(LocalRun self, Log log, Applier applier, Peers peers, OffSite offSite) {
@@ -95,7 +99,9 @@ public final class Owner {
     candidacy = new Candidacy(self, log, applier, peers);
     writes = new OwnedWrites(candidacy, new DeferredWrites(self, log, offSite));
     search = new OwnerSearch(self, log.ledger(), peers, candidacy);
-    plainWrites = new PlainWrites(self, offSite);
+    plainWrites =
+        new PlainWrites(
+            self, offSite, () -> candidacy.tenure() instanceof Tenure it ? it.announcer() : null);
     forwarding = new Forwarding(self, peers, search, plainWrites);
   }
 
@@ -117,9 +123,10 @@ public final class Owner {
     return retired;
   }
 
-  public void submit(OwnerRequest request) {
+  /** {@code here} runs an action on the replica's thread. */
+  public void submit(OwnerRequest request, Executor here) {
     if (self.beginEvent()) {
-      forwarding.submit(request);
+      forwarding.submit(request, here);
     } else {
       request.failed(true);
     }
@@ -155,13 +162,16 @@ public final class Owner {
         && candidacy.tenure() instanceof Tenure tenure
         && tenure.mayWrite()) {
       Consumer<Incoming> taker = handler;
-      plainWrites.await(caughtUp -> {
-        if (caughtUp) {
-          taker.accept(incoming);
-        } else {
-          incoming.turnAway();
-        }
-      });
+      incoming.closing =
+          plainWrites.await(
+              incoming.forward.notices(),
+              caughtUp -> {
+                if (caughtUp) {
+                  taker.accept(incoming);
+                } else {
+                  incoming.turnAway();
+                }
+              });
     } else {
       incoming.turnAway();
     }
@@ -184,20 +194,24 @@ public final class Owner {
     }
     search.advance();
     forwarding.advance();
-    settleLeftIntents();
+    settleWhatIsLeft();
     plainWrites.advance(candidacy.isClaiming(), candidacy.tenure() != null);
   }
 
-  /** An intent that its owner has left behind must not wait for the next conditional write. */
-  private void settleLeftIntents() {
+  /** An intent or a notice that its owner has left must not wait for the next conditional write. */
+  private void settleWhatIsLeft() {
     SequencedCollection<Change> open = log.ledger().intents().open();
-    if (open.isEmpty()) {
+    Control.Notices notices = log.ledger().notices().latest();
+    if (open.isEmpty() && (notices == null || notices.open().isEmpty())) {
       return;
     }
-    if (!open.getFirst().stamp().equals(oldestIntent)) {
-      oldestIntent = open.getFirst().stamp();
-      oldestIntentSince = self.now();
-    } else if (self.now() - oldestIntentSince > self.timing().owner().poll()
+    Object oldest = open.isEmpty() ? notices : open.getFirst().stamp();
+    // Nothing waits long for a notice, so it deposes no owner whose request may still get through.
+    long patience = open.isEmpty() ? self.timing().owner().answer() : self.timing().owner().poll();
+    if (!Objects.equals(oldest, unfinished)) {
+      unfinished = oldest;
+      unfinishedSince = self.now();
+    } else if (self.now() - unfinishedSince > patience
         && log.ledger().electorate().mayVote(self.address())) {
       var _ = search.find();
     }

@@ -1,48 +1,63 @@
 package dev.ratchet.replication.owner;
 
 import dev.ratchet.model.SessionWaiter;
+import dev.ratchet.model.WriteNotice;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.offsite.OffSite;
 import dev.ratchet.replication.offsite.WaveWaiter;
+import dev.ratchet.replication.owner.Announcer.Announcement;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds each request at the owner until that has every plain write which any site had acknowledged
  * when the request came. It goes on without a site only after missing it for as long as a site
- * waits before it saves alone.
+ * waits before it saves alone. If every site has shown the request's notices by then, the write may
+ * take its date.
  */
 final class PlainWrites implements WaveWaiter {
-  private record Held(SessionWaiter waiter, long since) {}
+  private record Held(SessionWaiter waiter, @Nullable Announcement notices, long since) {}
 
   private final LocalRun self;
   private final OffSite offSite;
+  private final Supplier<@Nullable Announcer> announcer;
   private final Deque<Held> held = new ArrayDeque<>();
   private final Map<String, Long> missedSince = new HashMap<>();
   private boolean underWay;
   private boolean succeeded = true;
   private long beganAt;
+  private long recordUsn;
   private long endedAt;
 
   /** How many of the held requests came before the last wave began. */
   private int covered;
 
-  PlainWrites(LocalRun self, OffSite offSite) {
+  PlainWrites(LocalRun self, OffSite offSite, Supplier<@Nullable Announcer> announcer) {
+    this.announcer = announcer;
     this.self = self;
     this.offSite = offSite;
   }
 
-  /** Calls back in the order of the calls, with false if it takes too long. */
-  void await(SessionWaiter waiter) {
+  /**
+   * Calls back in the order of the calls, with false if it takes too long. The result must be run
+   * once the request is over, however it ends.
+   */
+  Runnable await(List<WriteNotice> notices, SessionWaiter waiter) {
+    Announcement own = announcer.get() instanceof Announcer it ? it.open(notices) : null;
     // Safety rule: owner-hears-sites.
-    if (held.isEmpty() && !offSite.savesInTwoSites()) {
+    if (own == null && held.isEmpty() && !offSite.savesInTwoSites()) {
       waiter.finish(true);
     } else {
-      held.add(new Held(waiter, self.now()));
+      held.add(new Held(waiter, own, self.now()));
     }
+    return own == null ? () -> {} : own::close;
   }
 
   /** A server that is still claiming looks ahead, since the last owner's site may be missing. */
@@ -62,9 +77,21 @@ final class PlainWrites implements WaveWaiter {
       underWay = true;
       beganAt = self.now();
       covered = held.size();
-      offSite.sendWave(this);
+      publish();
+      offSite.sendWave(this, hasNotices() ? recordUsn : 0);
       self.again();
+    } else if (!underWay || held.size() == covered) {
+      // Otherwise the next wave's record says it too.
+      publish();
     }
+  }
+
+  private void publish() {
+    long usn = announcer.get() instanceof Announcer it ? it.publish() : 0;
+    if (usn > recordUsn) {
+      offSite.startRound();
+    }
+    recordUsn = usn;
   }
 
   /** Lets every held request go, to look for another owner. */
@@ -79,7 +106,21 @@ final class PlainWrites implements WaveWaiter {
     return held.isEmpty()
         ? (claims || !missedSince.isEmpty())
             && self.now() >= endedAt + self.timing().owner().fresh()
-        : succeeded || self.reached(endedAt + self.timing().owner().retry());
+        : (succeeded || self.reached(endedAt + self.timing().owner().retry()))
+            && (!hasNotices() || !(announcer.get() instanceof Announcer it) || it.isReady());
+  }
+
+  private boolean hasNotices() {
+    return held.stream().anyMatch(it -> it.notices != null);
+  }
+
+  @Override
+  public void noticed() {
+    // Safety rule: lift-or-step.
+    held.stream()
+        .limit(covered)
+        .flatMap(it -> Stream.ofNullable(it.notices))
+        .forEach(Announcement::confirm);
   }
 
   @Override
@@ -92,7 +133,8 @@ final class PlainWrites implements WaveWaiter {
   @Override
   public void failed(Set<String> missedSites) {
     note(missedSites);
-    end(false);
+    // In one site the wave is only for the notices, and the leases show all that is saved.
+    end(!offSite.savesInTwoSites());
   }
 
   private void note(Set<String> missedSites) {

@@ -89,7 +89,7 @@ final class Tenure {
       self.note(Notice.OWNER, "this server now makes the cluster's conditional writes");
     }
     if (ballot == null && intents == null) {
-      intents = new IntentQueue(log, claim);
+      intents = new IntentQueue(self, log, claim);
     }
     if (intents != null) {
       writtenUsn = intents.lastUsn();
@@ -109,6 +109,11 @@ final class Tenure {
   /** Only once it {@linkplain #mayWrite may write}. */
   IntentQueue intents() {
     return Objects.requireNonNull(intents);
+  }
+
+  /** Null until its claim has passed. */
+  @Nullable Announcer announcer() {
+    return intents == null ? null : intents.announcer;
   }
 
   private void renewLease() {

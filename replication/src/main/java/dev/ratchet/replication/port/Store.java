@@ -1,9 +1,11 @@
 package dev.ratchet.replication.port;
 
+import dev.ratchet.model.Cell;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.replication.record.Mount;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** The entries, as the core sees them. */
 public interface Store {
@@ -24,6 +26,9 @@ public interface Store {
 
   /** The same for all changes up to a USN, which were mounted, so checks must wait. */
   void journaledInBulk(long lastUsn);
+
+  /** What a client's change writes with its own stamp, in the entries that are asked for. */
+  List<Cell> cellsOf(Change change, LongPredicate entries);
 
   /**
    * Applies consecutive changes in the background, in the order of the calls, and then posts {@code

@@ -4,8 +4,10 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.LayerHead;
+import dev.ratchet.model.Lift;
 import dev.ratchet.model.NewerFormatException;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.model.WriteNotice;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -26,6 +28,7 @@ public sealed interface Control
         Control.OwnerResignation,
         Control.Succession,
         Control.Intent,
+        Control.Notices,
         Control.RoundTrips,
         Control.Upgrade {
 
@@ -54,6 +57,17 @@ public sealed interface Control
 
   /** A change that enters no journal until most voters have committed this. It needs format 5. */
   record Intent(Stamp claim, Change change) implements Control {}
+
+  /**
+   * All of an owner's open notices. It needs format 6.
+   *
+   * @param number counts the claim's records from 1, since a layer keeps only the last
+   * @param lifts those of the changes since the record before
+   * @param liftedUntil the highest version that the claim has lifted anything to
+   */
+  record Notices(
+      Stamp claim, long number, List<WriteNotice> open, List<Lift> lifts, long liftedUntil)
+      implements Control {}
 
   /** A possible voter set, named by its change's stamp. */
   record Proposal(List<String> voters) implements Control {}
@@ -163,6 +177,13 @@ public sealed interface Control
         Change change = new Change(Stamp.read(in), in.varLong(), false, in.bytes());
         yield new Intent(Stamp.read(in), change);
       }
+      case LayerHead.NOTICES ->
+          new Notices(
+              Stamp.read(in),
+              in.varLong(),
+              in.list(WriteNotice::read),
+              in.list(Lift::read),
+              in.varLong());
       default -> throw new NewerFormatException("control record " + kind);
     };
   }
@@ -225,6 +246,11 @@ public sealed interface Control
       case Intent(Stamp claim, Change change) -> {
         change.stamp().write(out.unsignedByte(LayerHead.INTENT));
         claim.write(out.varLong(change.previousUsn()).bytes(change.payload()));
+      }
+      case Notices notices -> {
+        notices.claim.write(out.unsignedByte(LayerHead.NOTICES));
+        out.varLong(notices.number).list(notices.open, WriteNotice::write);
+        out.list(notices.lifts, Lift::write).varLong(notices.liftedUntil);
       }
       case Upgrade upgrade -> out.unsignedByte(6).varLong(upgrade.format);
     }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The answers that wait until the whole site shows what they depend on. */
 final class HeldAnswers {
@@ -39,14 +40,22 @@ final class HeldAnswers {
     }
   }
 
+  /** Fails those that rest on a change from the first USN on, and before the second. */
+  void refuse(long fromUsn, long untilUsn) {
+    refuse(it -> it.usn >= fromUsn && it.usn < untilUsn);
+  }
+
   void expire() {
+    refuse(it -> self.now() - it.since > self.timing().answer());
+  }
+
+  private void refuse(Predicate<Held> chosen) {
     if (held.isEmpty()) {
       return;
     }
-    List<Held> overdue =
-        held.stream().filter(it -> self.now() - it.since > self.timing().answer()).toList();
-    held.removeAll(Set.copyOf(overdue));
-    overdue.forEach(it -> it.waiter.finish(false));
+    List<Held> refused = held.stream().filter(chosen).toList();
+    held.removeAll(Set.copyOf(refused));
+    refused.forEach(it -> it.waiter.finish(false));
   }
 
   void abandon() {

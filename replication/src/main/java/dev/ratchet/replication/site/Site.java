@@ -16,6 +16,7 @@ import dev.ratchet.replication.wire.Message.OffSiteMessage;
 import dev.ratchet.replication.wire.Message.SiteMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /** One run's part in its site: when it may answer, and when the whole site shows a change. */
 public final class Site implements Pacing {
@@ -26,6 +27,7 @@ public final class Site implements Pacing {
   private final Tempo tempo;
   private final SiteLeases leases;
   private final SiteWatch watch;
+  private final Doubts doubts;
 
   /** The ends of the parts of a backlog that have entered the site here, and are not common yet. */
   private final Deque<Long> backlogUsns = new ArrayDeque<>();
@@ -38,6 +40,7 @@ public final class Site implements Pacing {
     tempo = offSite.tempo();
     leases = new SiteLeases(self, log, applier, peers, tempo);
     watch = new SiteWatch(self, peers, leases);
+    doubts = new Doubts(self, log, applier, leases.reads);
   }
 
   public void received(Peer peer, SiteMessage message) {
@@ -61,6 +64,7 @@ public final class Site implements Pacing {
   public void beginTurn() {
     offSite.beginTurn();
     leases.beginTurn(offSite.waitsOnlyForWan(), offSiteMillis());
+    doubts.advance(leases.heads.commonUsn());
     while (!backlogUsns.isEmpty() && backlogUsns.element() <= leases.heads.commonUsn()) {
       backlogUsns.remove();
     }
@@ -77,15 +81,32 @@ public final class Site implements Pacing {
       // all that the gate fetched. The gate waits for the journal as it is now, and no further.
       leases.heads.endTurn();
     }
-    offSite.advance(joined, this::speakForSite);
+    offSite.advance(joined, this::speakForSite, isLeftOut());
     leases.advance();
+    doubts.advance(leases.heads.commonUsn());
+    if (self.isOpen()) {
+      doubts.release(leases.answers.commonUsn() == Long.MAX_VALUE, offSite.isAlone());
+    }
     tempo.measure(leases.mates.addresses().size(), offSiteMillis());
     offSite.advanceRounds();
   }
 
-  private void speakForSite(SessionWaiter waiter) {
+  /** Calls back once the journal is common up to a USN, and this server is current after that. */
+  private void speakForSite(long usn, SessionWaiter waiter) {
     if (lacksQuorum() || answersWithoutLeases()) {
       waiter.finish(false);
+    } else if (usn > 0 && usn > leases.heads.commonUsn()) {
+      // Safety rule: lift-or-step.
+      offSite.startRound();
+      leases.answers.await(
+          usn,
+          common -> {
+            if (common) {
+              speakForSite(0, waiter);
+            } else {
+              waiter.finish(false);
+            }
+          });
     } else if (isCurrent()) {
       waiter.finish(true);
     } else {
@@ -106,6 +127,7 @@ public final class Site implements Pacing {
 
   public void review() {
     leases.review();
+    doubts.answers.expire();
     watch.review();
     offSite.review();
   }
@@ -119,17 +141,22 @@ public final class Site implements Pacing {
   /** Whether the journal up to a USN is common, so that a write there may be acknowledged. */
   public boolean isSaved(long usn) {
     // Safety rule: site-shows-first.
-    return usn <= leases.heads.commonUsn();
+    return usn <= doubts.judgedUsn();
+  }
+
+  /** For a write of this run that {@link #isSaved}: null, unless it has raced a conditional one. */
+  public Doubts.@Nullable Doubt takeDoubt(long usn) {
+    return doubts.take(usn);
   }
 
   /** An answer may depend on the journal up to here. Safe on any thread. */
   public long commonUsn() {
-    return leases.answers.commonUsn();
+    return doubts.answers.commonUsn();
   }
 
   /** Calls back once {@link #commonUsn} has reached a USN, or with false if that takes too long. */
   public void awaitCommon(long usn, SessionWaiter waiter) {
-    leases.answers.await(usn, waiter);
+    doubts.answers.await(usn, waiter);
   }
 
   @Override
@@ -198,6 +225,7 @@ public final class Site implements Pacing {
   public void abandon() {
     leases.reads.abandon();
     leases.answers.abandon();
+    doubts.answers.abandon();
   }
 
   public SiteStatus status() {

@@ -4,6 +4,7 @@ import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.model.WriteNotice;
 import dev.ratchet.replication.record.Epochs;
 import dev.ratchet.replication.record.LayerOffer;
 import dev.ratchet.replication.record.PackedChanges;
@@ -270,15 +271,18 @@ public sealed interface Message {
    * Asks for a reply once the receiver holds what the tree beyond it holds now. It needs format 4.
    *
    * @param wave the run that began it, and a number
+   * @param noticeUsn that run's record of notices, which the receiver is to show first, or 0
    */
-  record Gather(Position wave) implements OffSiteMessage {}
+  record Gather(Position wave, long noticeUsn) implements OffSiteMessage {}
 
   /**
    * The sender's journal up to a USN has all that was held in those sites.
    *
    * @param blocked whether the wave went on without a line that is alive but full, from format 5 on
+   * @param noticed the sites that had shown the record of notices before
    */
-  record Gathered(Position wave, long lastUsn, List<String> sites, boolean blocked)
+  record Gathered(
+      Position wave, long lastUsn, List<String> sites, boolean blocked, List<String> noticed)
       implements OffSiteMessage {}
 
   /** A wish that only a server of format 3 has, and that is ignored. */
@@ -439,7 +443,8 @@ public sealed interface Message {
       implements OwnerMessage {}
 
   /** A request, sent no earlier than {@code sentAt} by the owner's uptime. */
-  record Forward(long id, long sentAt, byte[] request) implements OwnerMessage {}
+  record Forward(long id, long sentAt, byte[] request, List<WriteNotice> notices)
+      implements OwnerMessage {}
 
   /** The client of a forwarded request has left. It needs format 5. */
   record Withdraw(long id) implements OwnerMessage {}

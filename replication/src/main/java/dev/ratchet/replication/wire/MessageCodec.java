@@ -8,6 +8,7 @@ import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.NewerFormatException;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.model.WriteNotice;
 import dev.ratchet.replication.record.ChangeCodec;
 import dev.ratchet.replication.record.Epochs;
 import dev.ratchet.replication.record.MountedChanges;
@@ -109,12 +110,20 @@ public final class MessageCodec {
       case Relayed m ->
           m.anchor().write(out.unsignedByte(23).varLong(m.receiversUsn()).varLong(m.sendersUsn()));
       case WanNews m -> write(m, out.unsignedByte(140));
-      case Gather m -> m.wave().write(out.unsignedByte(142));
+      case Gather m -> {
+        m.wave().write(out.unsignedByte(142));
+        if (format >= Format.SIXTH) {
+          out.varLong(m.noticeUsn());
+        }
+      }
       case Gathered m -> {
         m.wave().write(out.unsignedByte(143));
         out.varLong(m.lastUsn()).texts(m.sites());
         if (format >= Format.FIFTH) {
           out.flag(m.blocked());
+        }
+        if (format >= Format.SIXTH) {
+          out.texts(m.noticed());
         }
       }
       case Departed m ->
@@ -179,8 +188,12 @@ public final class MessageCodec {
               .flag(m.ready())
               .varLong(m.lastUsn())
               .signedVarLong(m.uptime());
-      case Forward m ->
-          out.unsignedByte(182).varLong(m.id()).signedVarLong(m.sentAt()).bytes(m.request());
+      case Forward m -> {
+        out.unsignedByte(182).varLong(m.id()).signedVarLong(m.sentAt()).bytes(m.request());
+        if (format >= Format.SIXTH) {
+          out.list(m.notices(), WriteNotice::write);
+        }
+      }
       case Withdraw m -> out.unsignedByte(184).varLong(m.id());
       case Forwarded m ->
           out.unsignedByte(183)
@@ -273,10 +286,14 @@ public final class MessageCodec {
       case 120, 121, 122, 123, 124, 125, 126, 127 -> LeaseCodec.read(kind, in);
       case 23 -> new Relayed(in.varLong(), in.varLong(), Position.read(in));
       case 140 -> wanNews(in);
-      case 142 -> new Gather(Position.read(in));
+      case 142 -> new Gather(Position.read(in), format >= Format.SIXTH ? in.varLong() : 0);
       case 143 ->
           new Gathered(
-              Position.read(in), in.varLong(), in.texts(), format >= Format.FIFTH && in.flag());
+              Position.read(in),
+              in.varLong(),
+              in.texts(),
+              format >= Format.FIFTH && in.flag(),
+              format >= Format.SIXTH ? in.texts() : List.of());
       case 141 -> new Departed(in.varLong(), in.list(Position::read));
       case 80 -> new WayOut(flow(in.unsignedByte()), in.varInt());
       case 25 -> new Refresh(in.varLong());
@@ -289,7 +306,12 @@ public final class MessageCodec {
       case 30 -> new Gap(RunId.read(in));
       case 180 -> new OwnerAsk(in.varLong(), in.flag());
       case 181 -> new OwnerReply(in.varLong(), in.flag(), in.varLong(), in.signedVarLong());
-      case 182 -> new Forward(in.varLong(), in.signedVarLong(), in.bytes());
+      case 182 ->
+          new Forward(
+              in.varLong(),
+              in.signedVarLong(),
+              in.bytes(),
+              format >= Format.SIXTH ? in.list(WriteNotice::read) : List.of());
       case 183 -> new Forwarded(in.varLong(), fate(in.flag(), in.flag()), in.bytes());
       case 184 -> new Withdraw(in.varLong());
       default -> throw new NewerFormatException("message " + kind);

@@ -1,22 +1,27 @@
 package dev.ratchet.replication.write;
 
+import dev.ratchet.model.RequestStage;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Write;
 import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.model.Write.Verdict;
+import dev.ratchet.model.WriteNotice;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.LargeChanges;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.offsite.OffSite;
 import dev.ratchet.replication.quorum.Pools;
+import dev.ratchet.replication.site.Doubts;
 import dev.ratchet.replication.site.Site;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +64,7 @@ public final class Sequencer implements Write.Draft {
   private final Deque<Waiting> forClock = new ArrayDeque<>();
   private final PriorityQueue<Waiting> forShowing = new PriorityQueue<>();
   private final Deque<Waiting> forSite = new ArrayDeque<>();
+  private final Map<Finished, Doubts.Doubt> inDoubt = new LinkedHashMap<>();
   private final List<Finished> finished = new ArrayList<>();
   private long submitted;
   private long timeMillis;
@@ -114,7 +120,10 @@ public final class Sequencer implements Write.Draft {
     while (!forSite.isEmpty()
         && offSite.outcomeOf(forSite.element().usn) instanceof Outcome saved
         && site.isSaved(forSite.element().usn)) {
-      finished.add(new Finished(forSite.remove().write, saved));
+      saved(forSite.remove(), saved);
+    }
+    if (!inDoubt.isEmpty()) {
+      inDoubt.entrySet().removeIf(each -> isSettled(each.getKey(), each.getValue()));
     }
     if (pools.reserve() > 0) {
       again.addAll(forIds);
@@ -138,6 +147,24 @@ public final class Sequencer implements Write.Draft {
       forIds.forEach(waiting -> finished.add(new Finished(waiting.write, Outcome.NO_IDS)));
       forIds.clear();
     }
+  }
+
+  private void saved(Waiting waiting, Outcome outcome) {
+    Finished done = new Finished(waiting.write, outcome);
+    if (site.takeDoubt(waiting.usn) instanceof Doubts.Doubt doubt) {
+      waiting.write.enters(RequestStage.OWNER);
+      inDoubt.put(done, doubt);
+    } else {
+      finished.add(done);
+    }
+  }
+
+  private boolean isSettled(Finished saved, Doubts.Doubt doubt) {
+    return switch (doubt.fate()) {
+      case OPEN -> false;
+      case CLEAR -> finished.add(saved);
+      case PASSED -> finished.add(new Finished(saved.write, Outcome.UNKNOWN));
+    };
   }
 
   /** Large writes wait for room on the WAN line, and the others pass them. */
@@ -272,6 +299,8 @@ public final class Sequencer implements Write.Draft {
       queue.forEach(waiting -> waiting.write.finish(Outcome.UNKNOWN));
       queue.clear();
     }
+    finished.addAll(inDoubt.keySet());
+    inDoubt.clear();
     finished.forEach(done -> done.write.finish(Outcome.UNKNOWN));
     finished.clear();
   }
@@ -294,6 +323,11 @@ public final class Sequencer implements Write.Draft {
   @Override
   public int format() {
     return log.ledger().format();
+  }
+
+  @Override
+  public List<WriteNotice> notices() {
+    return log.ledger().notices().all();
   }
 
   @Override

@@ -9,11 +9,13 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.model.OwnerRequest;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.SessionToken;
+import dev.ratchet.model.WriteNotice;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.write.Pauses;
 import dev.ratchet.write.request.Requester;
 import dev.ratchet.write.request.WriteOptions;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -37,6 +39,8 @@ final class OwnerTrip implements OwnerRequest {
   private long unjudgedNanos;
 
   private boolean stalled;
+  private List<WriteNotice> notices = List.of();
+  private Runnable whenOver = () -> {};
 
   OwnerTrip(Route route, Errand errand, OwnerNeed need) {
     this.route = route;
@@ -59,8 +63,9 @@ final class OwnerTrip implements OwnerRequest {
   CompletableFuture<Routed> send() {
     next = new CompletableFuture<>();
     CompletableFuture<Routed> routed = next.thenComposeAsync(Supplier::get, route.pool);
+    notices = route.writer.departures().notices(errand.write(), errand.options());
     replica.owner().submit(this);
-    return routed;
+    return routed.whenComplete((_, _) -> whenOver.run());
   }
 
   @Override
@@ -95,6 +100,16 @@ final class OwnerTrip implements OwnerRequest {
   @Override
   public boolean hasFallback() {
     return need.yieldsTo(Routed.Miss.OUT_OF_REACH);
+  }
+
+  @Override
+  public List<WriteNotice> notices() {
+    return notices;
+  }
+
+  @Override
+  public void whenOver(Runnable action) {
+    whenOver = action;
   }
 
   @Override

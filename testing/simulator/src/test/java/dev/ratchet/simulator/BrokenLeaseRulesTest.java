@@ -15,7 +15,7 @@ class BrokenLeaseRulesTest extends BrokenRules {
             "a write waits until it is common",
             SiteShowsSavedWrites.NAME,
             "LeaseHistoriesTest.aSlowServerNeverAnswersWithoutASavedWrite",
-            new Patch("Site", "usn <= leases.heads.commonUsn()", "true")),
+            new Patch("Site", "usn <= doubts.judgedUsn()", "true")),
         rule(
             "a member vouches only for what its holders show",
             SiteShowsSavedWrites.NAME,

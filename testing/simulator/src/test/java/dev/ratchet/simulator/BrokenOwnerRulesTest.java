@@ -62,6 +62,9 @@ class BrokenOwnerRulesTest extends BrokenRules {
             "the owner first hears the other sites",
             OneOwner.NAME,
             "OwnerHistoriesTest.theOwnerHasEveryPlainWriteThatWasSavedBefore",
-            new Patch("PlainWrites", "!offSite.savesInTwoSites()", "true")));
+            new Patch(
+                "PlainWrites",
+                "own == null && held.isEmpty() && !offSite.savesInTwoSites()",
+                "true")));
   }
 }

@@ -125,7 +125,7 @@ class OwnersReachHistoriesTest {
 
   private static CompletableFuture<Fate> submit(Story story, String server) {
     UniqueValue request = new UniqueValue(new CompletableFuture<>());
-    story.server(server).replica().owner().submit(request);
+    story.server(server).replica().owner().submit(request, Runnable::run);
     return request.fate;
   }
 }

@@ -190,6 +190,11 @@ public final class Cluster {
     return request;
   }
 
+  /** A number that no other request has. */
+  public int nextRequest() {
+    return requests++;
+  }
+
   /** Gives a server a write that passed its leases just before it lost them. */
   public SimRequest sendPastLeases(Machine machine, SimEdit.Kind kind) {
     SimRequest request = new SimRequest(requests++, now(), new SimSession(), kind, 0).pastLeases();

@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Cell;
 import dev.ratchet.model.OwnerRequest;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.model.Write;
+import dev.ratchet.model.WriteNotice;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.owner.Owner;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,8 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
   private final Replica replica;
   private final Set<RequestStage> stages = EnumSet.noneOf(RequestStage.class);
   private Owner.@Nullable Incoming forwarded;
+  private List<WriteNotice> notices = List.of();
+  private Runnable over = () -> {};
   private long acceptedUsn;
   private long awaitedUsn = -1;
   private boolean finished;
@@ -60,6 +65,16 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
   @Override
   public boolean isGivenUp() {
     return request.givenUp;
+  }
+
+  @Override
+  public List<WriteNotice> notices() {
+    return notices;
+  }
+
+  @Override
+  public void whenOver(Runnable action) {
+    over = action;
   }
 
   @Override
@@ -110,7 +125,11 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
       observer.read(process.machine, request);
     }
     if (needsOwner() && forwarded == null) {
-      replica.owner().submit(this);
+      notices =
+          request.script instanceof Script script
+              ? script.notices(process.machine, replica.timeMillis())
+              : List.of(new WriteNotice(new Cell(0, Cell.ALL, Cell.ALL), replica.timeMillis()));
+      replica.owner().submit(this, Runnable::run);
     } else if (request.kind != null) {
       replica.submit(this);
     } else if (request.readsAll()) {
@@ -123,6 +142,9 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
   private void readAll() {
     BitSet entries = (BitSet) process.store.entries.clone();
     long seenUsn = process.store.seenUsn();
+    if (request.script instanceof Script script) {
+      script.read(process.store.shown());
+    }
     SessionWaiter reply =
         common -> {
           if (answer(common, null, null) && common) {
@@ -150,6 +172,12 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
     Violation.unless(process.store.appliedUsn() >= awaitedUsn, "a retry waits for its USN");
     if (request.givenUp && (forwarded == null || forwarded.isWithdrawn())) {
       return new Verdict.Refuse(0);
+    }
+    if (request.script instanceof Script script) {
+      Verdict verdict = script.check(process.machine, draft, process.store.held());
+      request.stamped = verdict instanceof Verdict.Accept;
+      acceptedUsn = request.stamped ? draft.usn() : 0;
+      return verdict;
     }
     int quirk = process.machine.world.conditions.erratic() ? request.number() % TAIL_DEPENDENT : -1;
     if (awaitedUsn < 0 && (quirk == 0 || quirk == 1)) {
@@ -216,6 +244,7 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
   }
 
   private boolean answer(boolean success, @Nullable Outcome outcome, @Nullable Fact saved) {
+    over.run();
     if (forwarded != null) {
       forwarded.answer(new byte[0]);
     }
@@ -223,6 +252,9 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
       return false;
     }
     request.answer(success, outcome, saved);
+    if (request.script instanceof Script script) {
+      script.answered(process.machine, success, outcome);
+    }
     return true;
   }
 

@@ -22,7 +22,10 @@ public record SimEdit(int request, Kind kind, long subject) {
   }
 
   static SimEdit decode(byte[] payload) {
-    ByteReader in = new ByteReader(payload);
+    return read(new ByteReader(payload));
+  }
+
+  static SimEdit read(ByteReader in) {
     return new SimEdit(in.varInt(), Kind.values()[in.unsignedByte()], in.varLong());
   }
 

@@ -15,6 +15,7 @@ public final class SimRequest {
   private final int number;
   private boolean readsAll;
   private boolean pastLeases;
+  @Nullable Script script;
   boolean givenUp;
   boolean stamped;
   private final long sentAt;
@@ -45,6 +46,12 @@ public final class SimRequest {
   /** Makes this a request that passed the leases just before its server lost them. */
   public SimRequest pastLeases() {
     pastLeases = true;
+    return this;
+  }
+
+  /** Leaves the check of this write, or the result of this read, to a script. */
+  public SimRequest following(Script own) {
+    script = own;
     return this;
   }
 

@@ -1,14 +1,18 @@
 package dev.ratchet.simulator.world;
 
+import dev.ratchet.model.Cell;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.replication.port.Store;
 import dev.ratchet.replication.record.Mount;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** One process's entries: a prefix of its journal, of which a shorter prefix is flushed. */
 final class SimStore implements Store {
@@ -20,6 +24,7 @@ final class SimStore implements Store {
   private final SimLayers layers;
   private final ReplicaProcess process;
   private final Deque<Long> outstanding = new ArrayDeque<>();
+  private final List<Change> tailWithValues = new ArrayList<>();
   private long appliedUsn;
   private long lastEditUsn;
   private long requestedUsn;
@@ -59,6 +64,33 @@ final class SimStore implements Store {
       Violation.unless(usn == tailUntilUsn + 1, "write checks hear of every change, in order");
     }
     tailUntilUsn = usn;
+    if (SimValues.of(change) != null) {
+      tailWithValues.add(change);
+    }
+  }
+
+  @Override
+  public List<Cell> cellsOf(Change change, LongPredicate entries) {
+    return SimValues.of(change) instanceof SimValues values
+        ? values.edits().stream()
+            .filter(edit -> edit.step() == null && entries.test(edit.cell().entry()))
+            .map(SimValues.Edit::cell)
+            .toList()
+        : List.of();
+  }
+
+  /** The clients' changes that reads see. */
+  List<Change> shown() {
+    return changesOf(image.facts.subList(0, (int) appliedUsn)).toList();
+  }
+
+  /** Those that a check sees. Some come twice. */
+  List<Change> held() {
+    return Stream.concat(changesOf(image.facts), tailWithValues.stream()).toList();
+  }
+
+  private static Stream<Change> changesOf(List<Fact> facts) {
+    return facts.stream().filter(fact -> fact.edit() != null).map(Fact::change);
   }
 
   long unappliedTail() {

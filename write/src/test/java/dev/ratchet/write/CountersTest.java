@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.model.Format;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.Op;
 import dev.ratchet.state.change.Payload;
@@ -24,8 +25,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** How conditional writes merge with writes that their owner had not seen. */
-class DependentEditsTest {
+/** How counters merge with writes that their owner had not seen. */
+class CountersTest {
   @TempDir Path folder;
   @AutoClose WritableStore here;
   @AutoClose WritableStore there;
@@ -41,6 +42,7 @@ class DependentEditsTest {
     begin("add: objectClass|objectClass: extensibleObject");
   }
 
+  /** Only the loss of most voters can give two. */
   @ParameterizedTest
   @CsvSource({
     "add, swap, swap",
@@ -49,7 +51,7 @@ class DependentEditsTest {
     "add, swap, assert",
     "add, increment, swap"
   })
-  void aDeposedOwnersWritesLeaveNoSecondValue(String begin, String deposed, String successor)
+  void twoOwnersLeaveTheHigherValueAndNoSecond(String begin, String deposed, String successor)
       throws Exception {
     begin(begin + ": ticket|ticket: 5");
     for (int old = 5; old < 9; old++) {
@@ -58,17 +60,27 @@ class DependentEditsTest {
     pass(3000);
     step(here, successor, 5);
     step(here, successor, 6);
-    assertMerged("7");
+    assertMerged("9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"swap", "increment", "assert"})
+  void beforeTheClusterHasStepsAnUnseenPlainWriteStillComesAfterwards(String kind)
+      throws Exception {
+    here.core.format = Format.FIFTH;
+    there.core.format = Format.FIFTH;
+    aPlainWriteThatTheOwnerHadNotSeenComesAfterwards(kind);
   }
 
   @Test
-  void norInASetOfNumbers() {
-    begin("replace: ticket|ticket: 5|ticket: 100");
-    asOwner(there, swap(5, 6), null);
-    asOwner(there, swap(6, 7), null);
-    pass(3000);
-    asOwner(here, swap(5, 6), null);
-    assertMerged("6", "100");
+  void aBusyCountersVersionStaysBehindTheClock() throws Exception {
+    begin("replace: ticket|ticket: 0");
+    long now = here.core.now;
+    for (int old = 0; old < 200; old++) {
+      step(here, "increment", old);
+    }
+    assertThat(here.core.now).as("no write has waited for the clock").isEqualTo(now);
+    assertMerged("200");
   }
 
   @ParameterizedTest
@@ -130,7 +142,7 @@ class DependentEditsTest {
         .extracting(
             prior -> edits.get(prior.edit()).getClass(),
             prior -> new String(prior.values().getFirst(), UTF_8))
-        .containsExactly(tuple(Edit.Replace.class, "One"), tuple(Edit.Restate.class, "5"));
+        .containsExactly(tuple(Edit.Restate.class, "5"), tuple(Edit.Replace.class, "One"));
   }
 
   @Test

@@ -1,0 +1,270 @@
+package dev.ratchet.replication.site;
+
+import dev.ratchet.model.Cell;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.Format;
+import dev.ratchet.model.Lift;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.model.WriteNotice;
+import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.ledger.OpenNotices;
+import dev.ratchet.replication.ledger.OwnerClaims;
+import dev.ratchet.replication.log.Applier;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.port.Journal;
+import dev.ratchet.replication.record.Control;
+import dev.ratchet.replication.record.Mount;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the plain writes that a conditional write may pass unseen, and holds back the answers that
+ * rest on them until the owner has closed its notice.
+ *
+ * <p>A site makes either the write common first, or the notice. In the first case the owner's wave
+ * finds the write. In the second, any server that is current afterwards holds the notice. So a
+ * change is judged once it is common and the leases then say that this server is current.
+ */
+public final class Doubts {
+  private static final int SCAN_WEIGHT = 1 << 20;
+
+  /** Of the changes that came before the gate opened, only the last can still be in a race. */
+  private static final int GATE_CHANGES = 4096;
+
+  /** What has become of a plain write. */
+  public enum Fate {
+    OPEN,
+    /** The owner saw it, or has not written its cells. */
+    CLEAR,
+    /** It may have been overwritten unseen, and so may never have happened. */
+    PASSED
+  }
+
+  /** A plain write under a notice. */
+  public static final class Doubt {
+    private final Stamp stamp;
+    private final List<Cell> cells;
+    private final long since;
+    private final Set<WriteNotice> awaited = new HashSet<>();
+    private boolean passed;
+
+    /** That of the last record that bore on it. */
+    private long settledUsn;
+
+    private Doubt(Stamp stamp, List<Cell> cells, long since) {
+      this.stamp = stamp;
+      this.cells = cells;
+      this.since = since;
+    }
+
+    public Fate fate() {
+      return passed ? Fate.PASSED : awaited.isEmpty() ? Fate.CLEAR : Fate.OPEN;
+    }
+
+    private boolean isUnder(WriteNotice notice) {
+      return cells.stream().anyMatch(cell -> notice.covers(cell, stamp.version()));
+    }
+
+    private void hear(Heard heard) {
+      // Safety rule: doubted-under-notice.
+      boolean passes =
+          cells.stream().anyMatch(cell -> Lift.anyPasses(heard.record.lifts(), cell, stamp))
+              || stamp.version() <= heard.unreportedUntil
+              || heard.abandoned.stream().anyMatch(this::isUnder);
+      passed |= passes;
+      if (awaited.retainAll(new HashSet<>(heard.record.open())) || passes) {
+        settledUsn = heard.usn;
+      }
+    }
+  }
+
+  /**
+   * A record of the owner.
+   *
+   * @param abandoned the notices whose lifts an earlier owner has not reported
+   * @param unreportedUntil the highest version of the lifts in records that came in a layer
+   */
+  private record Heard(
+      long usn, Control.Notices record, List<WriteNotice> abandoned, long unreportedUntil) {
+    static Heard of(long usn, Control.@Nullable Notices last, Control.Notices record) {
+      boolean sameOwner = last != null && last.claim().equals(record.claim());
+      long next = last != null && sameOwner ? last.number() + 1 : 1;
+      return new Heard(
+          usn,
+          record,
+          last == null || sameOwner ? List.of() : last.open(),
+          record.number() == next ? -1 : record.liftedUntil());
+    }
+  }
+
+  final HeldAnswers answers;
+  private final LocalRun self;
+  private final Log log;
+  private final Applier applier;
+  private final ReadLeases leases;
+  private final OpenNotices notices;
+
+  /** The records that follow the last judged change. */
+  private final Deque<Heard> records = new ArrayDeque<>();
+
+  /** By USN, those that hold answers back. */
+  private final NavigableMap<Long, Doubt> doubts = new TreeMap<>();
+
+  /** The same for this run's writes, until the sequencer has taken them. */
+  private final NavigableMap<Long, Doubt> own = new TreeMap<>();
+
+  private boolean heardAtGate;
+  private boolean begun;
+  private boolean asking;
+  private long provenUsn = -1;
+  private long scannedUsn;
+  private long judgedUsn = -1;
+
+  Doubts(LocalRun self, Log log, Applier applier, ReadLeases leases) {
+    this.self = self;
+    this.log = log;
+    this.applier = applier;
+    this.leases = leases;
+    answers = new HeldAnswers(self);
+    notices = log.ledger().notices();
+    notices.listen(this::heard);
+  }
+
+  private void heard(Control.@Nullable Notices last, Control.Notices record) {
+    if (!begun) {
+      heardAtGate = true;
+      return;
+    }
+    Heard heard = Heard.of(log.lastUsn(), last, record);
+    records.add(heard);
+    doubts.values().forEach(doubt -> doubt.hear(heard));
+    self.again();
+  }
+
+  /** Every change up to here is common, and is in doubt only if {@link #take} says so. */
+  long judgedUsn() {
+    return judgedUsn;
+  }
+
+  /** For a write of this run, in the order of their USNs. Null if it raced nothing. */
+  @Nullable Doubt take(long usn) {
+    own.headMap(usn).clear();
+    return own.remove(usn);
+  }
+
+  /** Judges what has become common. */
+  void advance(long commonUsn) {
+    if (!begun) {
+      if (!self.isServing()) {
+        return;
+      }
+      begun = true;
+      scannedUsn = Math.max(0, applier.appliedUsn() - (heardAtGate ? GATE_CHANGES : 0));
+    }
+    prove(commonUsn);
+    if (records.isEmpty() && notices.all().isEmpty()) {
+      scannedUsn = Math.max(scannedUsn, provenUsn);
+    } else if (scannedUsn < provenUsn) {
+      scan();
+    }
+    judgedUsn = Math.min(scannedUsn, provenUsn);
+    while (!records.isEmpty() && records.element().usn <= scannedUsn) {
+      records.remove();
+    }
+  }
+
+  private void prove(long commonUsn) {
+    // Safety rule: doubted-under-notice.
+    boolean anyWrite = log.ledger().lastWriteUsn() > provenUsn;
+    if (!anyWrite || log.ledger().format() < Format.SIXTH || leases.isCurrent()) {
+      provenUsn = Math.max(provenUsn, commonUsn);
+    } else if (commonUsn > provenUsn && !asking) {
+      asking = true;
+      leases.await(current -> {
+        asking = false;
+        provenUsn = Math.max(provenUsn, current ? commonUsn : -1);
+        self.again();
+      });
+    }
+  }
+
+  /** What has come in a layer is a backlog, and too old for a race. */
+  private void scan() {
+    Journal journal = self.disk().journal();
+    scannedUsn = Math.max(scannedUsn, journal.trimmedUsn());
+    if (journal.mountHolding(scannedUsn + 1) instanceof Mount.Placed placed) {
+      scannedUsn = placed.lastUsn();
+    } else if (scannedUsn < provenUsn && notices.latest() instanceof Control.Notices latest) {
+      RunId owners = OwnerClaims.originOf(latest.claim());
+      Set<Long> entries = new HashSet<>();
+      latest.open().forEach(notice -> entries.add(notice.cells().entry()));
+      long unreportedUntil = -1;
+      for (Heard heard : records) {
+        heard.abandoned.forEach(notice -> entries.add(notice.cells().entry()));
+        heard.record.lifts().forEach(lift -> entries.add(lift.cell().entry()));
+        unreportedUntil = Math.max(unreportedUntil, heard.unreportedUntil);
+      }
+      for (Change change : journal.read(scannedUsn, provenUsn, SCAN_WEIGHT)) {
+        scannedUsn++;
+        if (!change.control() && !change.origin().equals(owners)) {
+          boolean anywhere = change.stamp().version() <= unreportedUntil;
+          judge(change, applier.cellsOf(change, id -> anywhere || entries.contains(id)));
+        }
+      }
+    } else {
+      scannedUsn = Math.max(scannedUsn, provenUsn);
+    }
+    self.again();
+  }
+
+  private void judge(Change change, List<Cell> cells) {
+    if (cells.isEmpty()) {
+      return;
+    }
+    Doubt doubt = new Doubt(change.stamp(), cells, self.now());
+    records.stream().filter(heard -> heard.usn > scannedUsn).forEach(doubt::hear);
+    notices.all().stream().filter(doubt::isUnder).forEach(doubt.awaited::add);
+    if (doubt.fate() != Fate.CLEAR) {
+      doubts.put(scannedUsn, doubt);
+      if (change.origin().equals(self.run())) {
+        own.put(scannedUsn, doubt);
+      }
+    }
+  }
+
+  /**
+   * Lets the answers go that rest on no doubt. Sign-ins cannot wait for an owner that is out of
+   * reach, so a doubt that finds no end holds up only its own write.
+   *
+   * @param unbound an operator has said that this server answers whatever it lacks
+   */
+  void release(boolean unbound, boolean alone) {
+    long clearUsn = judgedUsn;
+    for (var each = doubts.entrySet().iterator(); each.hasNext(); ) {
+      var next = each.next();
+      Doubt doubt = next.getValue();
+      long waited = self.now() - doubt.since;
+      if (doubt.fate() == Fate.CLEAR) {
+        each.remove();
+      } else if (doubt.fate() == Fate.PASSED && doubt.settledUsn <= judgedUsn) {
+        answers.refuse(next.getKey(), doubt.settledUsn);
+        each.remove();
+      } else if (waited > self.timing().write()) {
+        doubt.passed = true;
+        each.remove();
+        self.again();
+      } else if (!alone && waited <= self.timing().silence()) {
+        // Safety rule: reads-wait-for-doubts.
+        clearUsn = Math.min(clearUsn, next.getKey() - 1);
+      }
+    }
+    answers.advance(unbound ? Long.MAX_VALUE : clearUsn);
+  }
+}
