@@ -6,6 +6,7 @@ import dev.ratchet.directory.apply.LiveApplier;
 import dev.ratchet.directory.apply.Replacement;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.migrate.Migrations;
 import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.search.Access;
@@ -15,9 +16,7 @@ import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.tree.DirectoryIdentity;
 import dev.ratchet.directory.tree.Tree;
 import dev.ratchet.directory.upkeep.CacheWarmer;
-import dev.ratchet.directory.upkeep.ChangeLogMigration;
 import dev.ratchet.directory.upkeep.Prefetch;
-import dev.ratchet.directory.upkeep.TermMigration;
 import dev.ratchet.directory.upkeep.Upkeep;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Stamp;
@@ -119,8 +118,7 @@ public final class Directory implements AutoCloseable {
       Replacement.takeIn(directory, store.database());
       var published =
           new PublishedState(store, DirectoryIdentity.decode(identity), settings.clock());
-      ChangeLogMigration.run(published);
-      TermMigration.run(published);
+      Migrations.atOpen(published);
       return new Directory(published, settings);
     } catch (IOException | RuntimeException e) {
       store.close();

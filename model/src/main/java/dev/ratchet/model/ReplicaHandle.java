@@ -117,4 +117,12 @@ public interface ReplicaHandle {
 
   /** The cluster's {@link Format}, which only rises. */
   int format();
+
+  /**
+   * Raises a number that the whole cluster keeps under that name, unless it is that high already,
+   * and completes with it. It starts at 0.
+   */
+  default CompletableFuture<Long> raiseMark(String name, long least) {
+    return CompletableFuture.completedFuture(least);
+  }
 }

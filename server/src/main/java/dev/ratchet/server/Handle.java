@@ -153,6 +153,19 @@ final class Handle implements ReplicaHandle {
   }
 
   @Override
+  public CompletableFuture<Long> raiseMark(String name, long least) {
+    CompletableFuture<Long> answer = new CompletableFuture<>();
+    events.post(
+        new Await(
+            (to, _) -> {
+              to.operator().mark(name, least);
+              answer.complete(to.ledger().roster().marks().get(name));
+            },
+            _ -> answer.complete(0L)));
+    return answer;
+  }
+
+  @Override
   public boolean knowsTime() {
     return replica.knowsTime();
   }

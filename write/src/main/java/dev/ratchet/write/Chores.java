@@ -1,6 +1,7 @@
 package dev.ratchet.write;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.platform.Periodic;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -19,21 +20,15 @@ final class Chores {
   final TreeDeletes treeDeletes;
   final ReturningMembers returningMembers;
   final LookAlikeConflicts lookAlikes;
-  final UnmarkedGroups unmarkedGroups;
-  private final MembersWithOptions membersWithOptions;
-  private final FrozenMembers frozenMembers;
+  final Repairs repairs;
   private final List<Thread> threads;
-  private boolean rewritten;
-  private boolean thawed;
   private volatile boolean stopped;
 
-  Chores(Writer writer, Directory directory) {
+  Chores(Writer writer, Directory directory, ReplicaHandle replica) {
     treeDeletes = new TreeDeletes(writer, directory);
     returningMembers = new ReturningMembers(writer, directory);
     lookAlikes = new LookAlikeConflicts(writer, directory);
-    membersWithOptions = new MembersWithOptions(directory, writer);
-    frozenMembers = new FrozenMembers(writer, directory);
-    unmarkedGroups = new UnmarkedGroups(writer, directory);
+    repairs = new Repairs(writer, directory, replica);
     long periodMillis =
         ThreadLocalRandom.current()
             .nextLong(1000L * MIN_PERIOD_SECONDS, 1000L * MAX_PERIOD_SECONDS);
@@ -42,9 +37,7 @@ final class Chores {
             repeating("stalled-steps", 0, periodMillis, this::takeOverStalled),
             repeating(
                 "deleted-numbers", 0, periodMillis, () -> writer.numbers().held.catchUp().get()),
-            repeating("member-options", periodMillis, periodMillis, this::rewriteMembers),
-            repeating("frozen-members", periodMillis, periodMillis, this::removeFrozenMembers),
-            repeating("unmarked-groups", periodMillis, periodMillis, unmarkedGroups::markAll),
+            repeating("repairs", periodMillis, periodMillis, repairs::advance),
             repeating("returning-members", PROMPT_MILLIS, PROMPT_MILLIS, returningMembers::sendOwn),
             repeating("look-alikes", PROMPT_MILLIS, PROMPT_MILLIS, lookAlikes::markLosers));
   }
@@ -58,18 +51,15 @@ final class Chores {
     threads.forEach(Thread::interrupt);
   }
 
+  void undeleted(long id) {
+    returningMembers.undeleted(id);
+    repairs.undeleted(id);
+  }
+
   private void takeOverStalled() throws InterruptedException, ExecutionException {
     var _ = treeDeletes.takeOverStalled();
     returningMembers.askForReturned();
     returningMembers.takeOverStalled();
-  }
-
-  private void rewriteMembers() throws InterruptedException, ExecutionException {
-    rewritten = rewritten || membersWithOptions.rewriteAll();
-  }
-
-  private void removeFrozenMembers() throws InterruptedException, ExecutionException {
-    thawed = thawed || frozenMembers.removeAll();
   }
 
   private Thread repeating(String name, long firstMillis, long periodMillis, Periodic.Turn turn) {

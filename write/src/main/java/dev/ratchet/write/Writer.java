@@ -98,7 +98,7 @@ public final class Writer implements AutoCloseable {
     this.rivals = new RivalWrites(new RivalKeys(directory));
     this.numbers = new Numbers(directory);
     this.forgetting = new Forgetting(replica);
-    this.chores = new Chores(this, directory);
+    this.chores = new Chores(this, directory, replica);
   }
 
   /** A pause that this machine's clocks hid shows when its peers put the time right. */
@@ -124,7 +124,7 @@ public final class Writer implements AutoCloseable {
       startAside(job);
     }
     if (update instanceof ParsedWrite.Undelete undelete) {
-      return job.result().whenComplete((_, _) -> chores.returningMembers.undeleted(undelete.id()));
+      return job.result().whenComplete((_, _) -> chores.undeleted(undelete.id()));
     }
     return options.treeDelete() ? chores.treeDeletes.afterSteps(job) : job.result();
   }
@@ -160,6 +160,7 @@ public final class Writer implements AutoCloseable {
   /** The core calls this on the replica's thread for each change that enters the unapplied tail. */
   public void journaled(long usn, Change change) {
     if (!change.control()) {
+      chores.repairs.journaled(usn, change);
       pauses.changeMadeAt(change.stamp().timeMillis());
       lateWrites.journaled(usn, change);
       rivals.journaled(change, replica.timeMillis());

@@ -31,7 +31,8 @@ class FrozenMembersTest {
       Sequencer core = new Sequencer(directory, 1);
       try (Writer writer = new Writer(directory, core, _ -> false)) {
         core.feed(writer);
-        assertThat(new FrozenMembers(writer, directory).removeAll()).isTrue();
+        writer.chores().repairs.advance();
+        assertThat(core.raiseMark(Repairs.MARK, 0).join()).isPositive();
       }
       assertThat(core.journal())
           .as("they beat the import, and no client's write")

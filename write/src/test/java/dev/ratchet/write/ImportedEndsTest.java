@@ -58,10 +58,10 @@ class ImportedEndsTest {
       store.core.originate(new Op.Modify(store.entry(WritableStore.NURSES).id(), List.of(end)));
       store.save(WritableStore.rename(ANN, "uid=anna", null));
       // As on a server that first gets to it in a run which begins on the newest format.
-      Chores chores = new Chores(store.writer, store.directory);
+      Chores chores = new Chores(store.writer, store.directory, store.core);
       chores.stop();
       chores.start();
-      chores.unmarkedGroups.markAll();
+      chores.repairs.advance();
       assertThat(store.values(WritableStore.NURSES, "member")).isEmpty();
     }
   }

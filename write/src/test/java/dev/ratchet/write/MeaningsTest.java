@@ -193,7 +193,7 @@ class MeaningsTest extends TwoStores {
         new Op.Modify(east.entry(NURSES).id(), List.of(new Edit.Replace(tagged, values))));
     save(east, rename(BOB, "uid=dan", null), delete(CAT), person(CAT));
 
-    assertThat(new MembersWithOptions(east.directory, east.writer).rewriteAll()).isTrue();
+    repair(east);
     assertThat(healed(NURSES, tagged)).isEmpty();
     assertThat(healed(NURSES, "member")).containsExactlyInAnyOrder(ANN, DAN);
     assertThat(healed(DAN, "memberOf")).containsExactly(NURSES);
@@ -204,13 +204,18 @@ class MeaningsTest extends TwoStores {
     Edit tagged = new Edit.Replace("member;lang-de", List.of(BOB.getBytes(UTF_8)));
     east.core.originate(new Op.Modify(east.entry(NURSES).id(), List.of(tagged)));
     west.core.pull(east.core);
-    assertThat(new MembersWithOptions(east.directory, east.writer).rewriteAll()).isTrue();
+    repair(east);
     passOnBoth(1_000);
     save(east, edit(NURSES, "delete", "member", BOB));
     passOnBoth(1_000);
 
-    assertThat(new MembersWithOptions(west.directory, west.writer).rewriteAll()).isTrue();
+    repair(west);
     assertThat(healed(NURSES, "member")).containsExactly(ANN);
+  }
+
+  private static void repair(WritableStore server) throws Exception {
+    server.writer.chores().repairs.advance();
+    assertThat(server.core.raiseMark(Repairs.MARK, 0).join()).isPositive();
   }
 
   private void renameOnAThirdServer(String write) throws Exception {

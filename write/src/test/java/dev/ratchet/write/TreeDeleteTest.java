@@ -18,6 +18,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.fixture.Blocks;
 import dev.ratchet.directory.fixture.Transfers;
+import dev.ratchet.directory.migrate.OldTreeDeletes;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
@@ -357,6 +358,28 @@ class TreeDeleteTest {
   }
 
   /** The server loses its witness before the first step. */
+  @Test
+  void oneOfFormat4IsFoundUnfinishedUntilItsLastStep(@TempDir Path folder) throws Exception {
+    try (WritableStore server = new WritableStore(folder)) {
+      List<Dn> names = grow(server);
+      OldTreeDeletes inJournal = new OldTreeDeletes(server.directory);
+      int before = server.core.journal().size();
+      server.core.format = Format.FOURTH;
+      hideOnly(server);
+      server.core.journal().stream().skip(before).forEach(inJournal::journaled);
+      assertThat(List.of(inJournal, new OldTreeDeletes(server.directory)))
+          .allMatch(OldTreeDeletes::anyUnfinished);
+
+      // One that only arrives later is carried out by today's steps.
+      server.core.format = Format.NEWEST;
+      finish(server);
+      server.core.journal().stream().skip(before).forEach(inJournal::journaled);
+      assertThat(List.of(inJournal, new OldTreeDeletes(server.directory)))
+          .noneMatch(OldTreeDeletes::anyUnfinished);
+      assertThat(names).allMatch(dn -> server.directory.get(dn) == null);
+    }
+  }
+
   private static void hideOnly(WritableStore server) throws InterruptedException {
     long checks = server.core.checks();
     server.core.hold();

@@ -3,8 +3,8 @@ package dev.ratchet.directory.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.fixture.Fixture;
+import dev.ratchet.directory.migrate.Migrations;
 import dev.ratchet.directory.published.PublishedState;
-import dev.ratchet.directory.upkeep.TermMigration;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
@@ -39,7 +39,7 @@ class CatalogTest {
           Catalog.decode(Schema.standard(), stored).reconcile(Schema.standard(), List.of());
       published.asWriter(() -> published.publish(before));
 
-      TermMigration.run(published);
+      Migrations.atOpen(published);
 
       for (String value : List.of("abcd", "A\u200cbcd", "ab\u00adcd", "ab*", "*abc*")) {
         assertThat(store.search("(cn=" + value + ")")).as(value).hasSize(1);

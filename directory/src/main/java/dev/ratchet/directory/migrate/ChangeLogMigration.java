@@ -1,4 +1,4 @@
-package dev.ratchet.directory.upkeep;
+package dev.ratchet.directory.migrate;
 
 import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.index.IdSet;
@@ -26,12 +26,12 @@ import java.util.List;
  * log into a layer of empty rows, by which polls find those entries and a fold merges their
  * records. It runs before the first read, and can be repeated after a crash.
  */
-public final class ChangeLogMigration {
+final class ChangeLogMigration {
   private static final int SLICE_IDS = 4096;
 
   private ChangeLogMigration() {}
 
-  public static void run(PublishedState published) {
+  static void run(PublishedState published) {
     Database database = published.store().database();
     byte[] values = Keys.Meta.RECENT_VALUES.key();
     database.scan(

@@ -1,4 +1,4 @@
-package dev.ratchet.directory.upkeep;
+package dev.ratchet.directory.migrate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -27,7 +27,7 @@ import java.util.List;
  * characters. It reads only keys, and then the few entries that have such a character. It runs
  * before the first read, and can be repeated after a crash.
  */
-public final class TermMigration {
+final class TermMigration {
   private final PublishedState published;
   private final Database database;
   private final Catalog catalog;
@@ -38,7 +38,7 @@ public final class TermMigration {
     catalog = published.catalog();
   }
 
-  public static void run(PublishedState published) {
+  static void run(PublishedState published) {
     List<Index> outdated = published.catalog().keepingInvisibles();
     if (!outdated.isEmpty()) {
       TermMigration migration = new TermMigration(published);

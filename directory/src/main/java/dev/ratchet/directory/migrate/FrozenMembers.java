@@ -1,5 +1,6 @@
-package dev.ratchet.write;
+package dev.ratchet.directory.migrate;
 
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.dynamic.DynamicGroup;
 import dev.ratchet.directory.dynamic.DynamicGroups;
@@ -10,10 +11,6 @@ import dev.ratchet.state.EntryState;
 import dev.ratchet.state.MemberLink;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.MemberKind;
-import dev.ratchet.write.request.Mod;
-import dev.ratchet.write.request.ParsedWrite;
-import dev.ratchet.write.request.WriteGuard;
-import dev.ratchet.write.request.WriteOptions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,39 +23,32 @@ import java.util.stream.Stream;
  * Removes from dynamic groups the members that an earlier release's import computed and stored. A
  * rule or policy goes by stored members, so one that such a group is in gets them itself first.
  */
-final class FrozenMembers {
+record FrozenMembers(Directory directory) implements Repair {
   private static final int AT_ONCE = 10_000;
 
-  /**
-   * Every server may do this work, and a late one must not undo what clients did after the first.
-   */
-  private static final WriteOptions PERMISSIVE =
-      new WriteOptions(null, false, false, true, false).backdated(Long.MAX_VALUE);
-
-  private final Directory directory;
-  private final Writer writer;
-
-  FrozenMembers(Writer writer, Directory directory) {
-    this.directory = directory;
-    this.writer = writer;
+  @Override
+  public long[] suspects() {
+    return new DynamicGroups(directory).all().stream().mapToLong(DynamicGroup::id).toArray();
   }
 
-  /** False if it is worth trying again. */
-  boolean removeAll() throws InterruptedException, ExecutionException {
-
-    boolean done = true;
-    for (DynamicGroup group : new DynamicGroups(directory).all()) {
-      if (directory.get(group.id()) instanceof Entry entry
-          && group.urls().size() == entry.values(DynamicGroup.URL).size()
-          && !DynamicGroup.mayStoreMembers(
-              entry.values(Types.OBJECT_CLASS.attr()), directory.schema())) {
-        done &= removeFrom(entry);
-      }
-    }
-    return done;
+  @Override
+  public boolean mend(Entry entry, Mender mender) throws InterruptedException, ExecutionException {
+    return !isComputed(entry) || removeFrom(entry, mender);
   }
 
-  private boolean removeFrom(Entry group) throws InterruptedException, ExecutionException {
+  private boolean isComputed(Entry entry) {
+    return entry.hasUrls()
+        && new DynamicGroups(directory)
+            .all().stream()
+                .anyMatch(group ->
+                    group.id() == entry.id()
+                        && group.urls().size() == entry.values(DynamicGroup.URL).size())
+        && !DynamicGroup.mayStoreMembers(
+            entry.values(Types.OBJECT_CLASS.attr()), directory.schema());
+  }
+
+  private boolean removeFrom(Entry group, Mender mender)
+      throws InterruptedException, ExecutionException {
     Stream<byte[]> imported =
         LongStream.of(Members.linked(directory.published(), group, MemberKind.MEMBER).ids())
             .mapToObj(directory::get)
@@ -71,11 +61,11 @@ final class FrozenMembers {
       for (long id : holdersOf(group, new HashSet<>())) {
         if (directory.get(id) instanceof Entry rule
             && rule.isWithin(EntryId.CONFIG)
-            && !edit(rule, Mod.Kind.ADD, names)) {
+            && !edit(rule, /* add= */ true, names, mender)) {
           return false;
         }
       }
-      if (!edit(group, Mod.Kind.DELETE, names)) {
+      if (!edit(group, /* add= */ false, names, mender)) {
         return false;
       }
     }
@@ -94,10 +84,11 @@ final class FrozenMembers {
     return found;
   }
 
-  private boolean edit(Entry group, Mod.Kind kind, List<byte[]> names)
+  private static boolean edit(Entry group, boolean add, List<byte[]> names, Mender mender)
       throws InterruptedException, ExecutionException {
-    ParsedWrite update =
-        new ParsedWrite.Modify(group.dn(), List.of(new Mod(kind, Types.MEMBER.attr(), names)));
-    return writer.write(update, PERMISSIVE, WriteGuard.NONE).get().saved();
+    List<Values> edits = List.of(new Values(add, Types.MEMBER.attr(), names));
+    return mender
+        .make(new Mending(group, edits, /* backdated= */ true, /* ifUnchanged= */ false))
+        .equals(ResultCode.SUCCESS);
   }
 }

@@ -1,4 +1,4 @@
-package dev.ratchet.write;
+package dev.ratchet.directory.migrate;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -12,12 +12,7 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.state.EntryState;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.MemberKind;
-import dev.ratchet.write.request.Mod;
-import dev.ratchet.write.request.ParsedWrite;
-import dev.ratchet.write.request.ValueList;
-import dev.ratchet.write.request.WriteGuard;
-import dev.ratchet.write.request.WriteOptions;
-import dev.ratchet.write.request.WriteResult;
+import dev.ratchet.store.Ids;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,59 +26,59 @@ import org.jspecify.annotations.Nullable;
  * Turns the values of {@code member;lang-de} and the like, which an old import may have stored as
  * plain text, into members. No client can write such a value any more.
  */
-final class MembersWithOptions {
+record MembersWithOptions(Directory directory) implements Repair {
   private static final System.Logger LOG = System.getLogger("dev.ratchet.directory");
 
-  private static final WriteOptions PERMISSIVE = new WriteOptions(null, false, false, true, false);
-
-  private final Directory directory;
-  private final Writer writer;
-
-  MembersWithOptions(Directory directory, Writer writer) {
-    this.directory = directory;
-    this.writer = writer;
+  @Override
+  public long @Nullable [] suspects() {
+    Ids found = new Ids();
+    for (MemberKind kind : MemberKind.values()) {
+      byte[] term =
+          directory
+              .published()
+              .catalog()
+              .termOfSeveral(directory.schema().attr(kind.attribute()).type());
+      if (term == null) {
+        return null;
+      }
+      found.addAll(directory.published().store().term(term));
+    }
+    return found.toArray();
   }
 
-  /** False if it is worth trying again. */
-  boolean rewriteAll() throws InterruptedException, ExecutionException {
+  @Override
+  public boolean mend(Entry entry, Mender mender) throws InterruptedException, ExecutionException {
     boolean done = true;
     for (MemberKind kind : MemberKind.values()) {
-      Attr plain = directory.schema().attr(kind.attribute());
-      byte[] term = directory.published().catalog().termOfSeveral(plain.type());
-      if (term == null) {
-        return false;
-      }
-      for (long id : directory.published().store().term(term)) {
-        done &= !(directory.get(id) instanceof Entry group) || rewrite(group, kind, plain);
-      }
+      done &= !(directory.get(entry.id()) instanceof Entry group) || rewrite(group, kind, mender);
     }
     return done;
   }
 
-  private boolean rewrite(Entry group, MemberKind kind, Attr plain)
+  private boolean rewrite(Entry group, MemberKind kind, Mender mender)
       throws InterruptedException, ExecutionException {
-    List<Mod> mods = new ArrayList<>(0);
+    Attr plain = directory.schema().attr(kind.attribute());
+    List<Values> mods = new ArrayList<>(0);
     Map<ByteBuffer, byte[]> members = new LinkedHashMap<>();
     for (Attribute attribute : group.attributes()) {
       if (plain.includes(attribute.attr())) {
-        mods.add(new Mod(Mod.Kind.DELETE, attribute.attr(), List.of()));
+        mods.add(new Values(/* add= */ false, attribute.attr(), List.of()));
         attribute.values().stream()
             .flatMap(value -> Stream.ofNullable(presentName(kind, plain, value)))
-            .forEach(value -> members.putIfAbsent(ValueList.normal(plain, value), value));
+            .forEach(value ->
+                members.putIfAbsent(ByteBuffer.wrap(plain.type().normalize(value)), value));
       }
     }
     if (mods.isEmpty()) {
       return true;
     }
-    WriteOptions options = PERMISSIVE.unlessChanged(List.of(group));
     if (!members.isEmpty()) {
-      mods.add(new Mod(Mod.Kind.ADD, plain, List.copyOf(members.values())));
-      // Another server may have done this already, and a client removed a member since.
-      options = options.backdated(Long.MAX_VALUE);
+      mods.add(new Values(/* add= */ true, plain, List.copyOf(members.values())));
     }
-    WriteResult result =
-        writer.write(new ParsedWrite.Modify(group.dn(), mods), options, WriteGuard.NONE).get();
-    if (result.saved()) {
+    ResultCode result =
+        mender.make(
+            new Mending(group, mods, /* backdated= */ !members.isEmpty(), /* ifUnchanged= */ true));
+    if (result.equals(ResultCode.SUCCESS)) {
       LOG.log(
           System.Logger.Level.INFO,
           "made members of the values of {0} with options in {1}",
@@ -91,7 +86,7 @@ final class MembersWithOptions {
           group);
     }
     // Values that all name deleted entries stay, if the group may not be empty.
-    return result.saved() || result.code().equals(ResultCode.OBJECT_CLASS_VIOLATION);
+    return result.equals(ResultCode.SUCCESS) || result.equals(ResultCode.OBJECT_CLASS_VIOLATION);
   }
 
   /** The text meant whoever had the name when it was imported. Null if that entry is deleted. */
