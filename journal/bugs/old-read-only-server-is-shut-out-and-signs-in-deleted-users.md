@@ -1,4 +1,4 @@
-# A read-only server of 0.6.0 is shut out, and signs in deleted users
+# A read-only server of the last release was shut out, and signed in deleted users
 
 **Found by** a model, in black-box testing of real servers.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The move to a new format does not wait for read-only servers, and a source refuses one that cannot read its format.
 
-**Open.** No fix was built. The changelog says to upgrade read-only servers first.
+**Fix.** A permit records the newest format that its holder reads, and the move waits until every permit that may be in use names the new one. [Running beside one release](../one-release-back.md) has the options.
 
-**Test.** `known-issues/readonly/old-read-only-server-is-shut-out-and-signs-in-deleted-users.py`, expected to fail.
+**What is left.** A read-only server that is reverted to the old release after the move is still refused.
+
+**Test.** `PermitsTest`, and `scripts/check-upgrade`, which upgrades one read-only server first and one last.

@@ -20,7 +20,6 @@ import dev.ratchet.admin.status.Digests;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.tree.Place;
-import dev.ratchet.model.Format;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.readonly.link.Messages.Order;
 import dev.ratchet.readonly.source.Enrolment;
@@ -30,6 +29,7 @@ import dev.ratchet.readonly.source.NewEnrolment;
 import dev.ratchet.readonly.source.Removal;
 import dev.ratchet.readonly.source.Source;
 import dev.ratchet.schema.Types;
+import dev.ratchet.server.Permit;
 import dev.ratchet.write.request.WriteGuard;
 import dev.ratchet.write.request.WriteOptions;
 import dev.ratchet.write.request.WriteResult;
@@ -47,7 +47,7 @@ record ReadOnlyRoutes(ServedDirectory served) {
   Object list() throws IOException {
     return served.readAsItStands(directory -> {
       Map<Long, Enrolled> enrolled = new LinkedHashMap<>();
-      for (Entry entry : Enrolment.entries(directory)) {
+      for (Entry entry : Permit.enrolments(directory)) {
         String name = Enrolment.nameOf(entry);
         if (Removal.nameRemovedBy(name).isPresent() && Removal.isOver(entry, nowMillis())) {
           continue;
@@ -102,7 +102,7 @@ record ReadOnlyRoutes(ServedDirectory served) {
   Object beginRemoval(AdminRequest request) throws IOException {
     String name = request.body(Enrolled.class).name();
     return served.read(directory -> {
-      for (Entry entry : Enrolment.entries(directory)) {
+      for (Entry entry : Permit.enrolments(directory)) {
         if (Enrolment.nameOf(entry).equals(name) && !Removal.isOver(entry, nowMillis())) {
           LDIFAddChangeRecord removal = Removal.of(entry, name.split(Place.CONFLICT_MARK, 2)[0]);
           save(removal, directory, request);
@@ -141,10 +141,6 @@ record ReadOnlyRoutes(ServedDirectory served) {
   /** The new server's key is in the answer alone. */
   Object enrol(AdminRequest request) throws IOException {
     Enrolled wanted = request.body(Enrolled.class);
-    if (served.server().handle().orElseThrow(HttpRefusal::notServing).format() < Format.FOURTH) {
-      throw new HttpRefusal(
-          503, "the cluster is not at the newest format yet; upgrade every server");
-    }
     NewEnrolment made = new NewEnrolment(wanted.name(), served.server().secret().clusterId());
     return served.read(directory -> {
       save(made.entry(wanted.members()), directory, request);

@@ -3,15 +3,19 @@ package dev.ratchet.readonly;
 import static dev.ratchet.readonly.Hospital.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.follower.FollowerState;
 import dev.ratchet.readonly.link.Credential;
-import dev.ratchet.readonly.link.Permit;
 import dev.ratchet.readonly.source.Enrolment;
 import dev.ratchet.readonly.source.KnownFollowers;
 import dev.ratchet.readonly.source.NewEnrolment;
 import dev.ratchet.readonly.source.Removal;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Types;
+import dev.ratchet.server.Permit;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.WriteGuard;
 import dev.ratchet.write.request.WriteOptions;
 import java.nio.file.Files;
@@ -60,6 +64,36 @@ final class PermitsTest {
         eventually(() -> assertThat(knownTo(full)).contains(clinic.address(), clone.address()));
       }
       assertThat(clone.status().state()).isEqualTo(FollowerState.CUT_OFF);
+    }
+  }
+
+  @Test
+  void aPermitOfAnOlderReleaseHoldsTheFormatUntilItsHolderRunsThisOne() throws Exception {
+    try (Machine clinic = hospital.addClinic("west", List.of())) {
+      clinic.stop();
+      Machine hub = hospital.hub();
+      long now = System.currentTimeMillis();
+      Permit held = permitsOf("west").getFirst();
+      Permit old = new Permit(clinic.address(), held.site(), "name=west", held.endMillis() + 1);
+      var store =
+          new ParsedWrite.Modify(
+              Enrolment.dnOf("west"),
+              List.of(new Mod(Mod.Kind.REPLACE, Types.PERMIT.attr(), List.of(old.encode()))));
+      var writer = hub.server().writer().orElseThrow();
+      eventually(() ->
+          assertThat(writer.write(store, WriteOptions.NONE, WriteGuard.NONE).join().saved())
+              .isTrue());
+      assertThat(Permit.holdersBefore(Format.NEWEST, hub.directory(), now))
+          .containsExactly(clinic.address());
+      long over = old.endMillis() + Permit.CLOCK_SLACK.toMillis() + 1;
+      assertThat(Permit.holdersBefore(Format.NEWEST, hub.directory(), over)).isEmpty();
+
+      clinic.start();
+      eventually(
+          () -> assertThat(Permit.holdersBefore(Format.NEWEST, hub.directory(), now)).isEmpty());
+      assertThat(permitsOf("west"))
+          .singleElement()
+          .matches(permit -> permit.endMillis() > old.endMillis());
     }
   }
 

@@ -276,6 +276,9 @@ final class Run implements Host {
       throw Damage.ofUnreadableDisk(e);
     }
     replica = made;
+    if (damaged == null && opened.directory().orElse(null) instanceof Directory entries) {
+      OldData.requireUsable(made.format(), entries, opened.disk().journal());
+    }
     if (!Arrays.equals(token, made.token())) {
       restart(TOKEN_CHANGED);
     }
@@ -379,6 +382,11 @@ final class Run implements Host {
   @Override
   public long timeMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public List<String> olderFollowers(int format) {
+    return Permit.holdersBefore(format, directory(), agreedTime().toEpochMilli());
   }
 
   @Override

@@ -2,7 +2,7 @@ package dev.ratchet.readonly.follower;
 
 import dev.ratchet.disk.ReadOnlyDirectory;
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.readonly.link.Permit;
+import dev.ratchet.server.Permit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,15 +3,18 @@ package dev.ratchet.readonly.follower;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Format;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.readonly.link.Link;
-import dev.ratchet.readonly.link.Permit;
 import dev.ratchet.readonly.source.Enrolment;
+import dev.ratchet.server.Permit;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +34,7 @@ final class OwnPermit {
   private final String address;
   private final SourceClock clock;
   private long configVersion;
+  private int format;
   private long askedNanos = System.nanoTime() - ASK_EVERY.toNanos();
   private volatile long endMillis;
   private volatile List<Permit> ofClones = List.of();
@@ -53,7 +57,8 @@ final class OwnPermit {
       read();
     }
     long limit = offlineLimit.toMillis();
-    if (endMillis - clock.millis() - limit < LEAST_SPARE.toMillis() / 2
+    // The cluster takes a new format only once every permit names it.
+    if ((endMillis - clock.millis() - limit < LEAST_SPARE.toMillis() / 2 || format < Format.NEWEST)
         && System.nanoTime() - askedNanos >= ASK_EVERY.toNanos()) {
       askedNanos = System.nanoTime();
       long term = limit + Math.max(LEAST_SPARE.toMillis(), limit / RENEWALS_A_LIMIT);
@@ -76,11 +81,11 @@ final class OwnPermit {
   private void read() {
     configVersion = copy.configVersion();
     ofClones = enrolments().stream().flatMap(entry -> Permit.allIn(entry).stream()).toList();
-    endMillis =
+    Optional<Permit> own =
         ofClones.stream()
             .filter(permit -> permit.address().equals(address))
-            .mapToLong(Permit::endMillis)
-            .max()
-            .orElse(0);
+            .max(Comparator.comparingLong(Permit::endMillis));
+    endMillis = own.map(Permit::endMillis).orElse(0L);
+    format = own.map(Permit::format).orElse(0);
   }
 }

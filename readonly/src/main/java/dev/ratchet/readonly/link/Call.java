@@ -26,7 +26,10 @@ public enum Call {
   ORDER,
   /** The chain of a client that the follower has signed in. The answer is empty. */
   CERTIFICATE,
-  /** Asks for a {@link Permit} of so many milliseconds. It comes as a change, if at all. */
+  /**
+   * Asks for a {@link dev.ratchet.server.Permit} of so many milliseconds. It comes as a change, if
+   * at all.
+   */
   PERMIT,
   /** The number of an update whose client has left. The answer is empty. */
   WITHDRAW,

@@ -15,12 +15,9 @@ import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.Name;
 import dev.ratchet.store.Family;
 import dev.ratchet.store.Keys;
-import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,14 +39,6 @@ public record Enrolment(long id, String name, String certificate, String sourceK
           "a read-only server's name has up to 64 letters, digits, '_', '.' and '-'");
     }
     return Dn.of("cn=" + name + ",cn=config");
-  }
-
-  public static List<Entry> entries(Directory directory) {
-    return LongStream.of(directory.children(EntryId.CONFIG, Integer.MAX_VALUE))
-        .boxed()
-        .flatMap(id -> Stream.ofNullable(directory.get(id)))
-        .filter(entry -> entry.hasClass(CLASS))
-        .toList();
   }
 
   public static String nameOf(Entry enrolment) {

@@ -1,7 +1,7 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.readonly.link.Messages;
-import dev.ratchet.readonly.link.Permit;
+import dev.ratchet.server.Permit;
 import dev.ratchet.server.config.SettingReport;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package dev.ratchet.readonly.source;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.readonly.link.Permit;
+import dev.ratchet.server.Permit;
 import dev.ratchet.server.Server;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +17,7 @@ public final class KnownFollowers {
     long now = server.handle().orElseThrow().timeMillis();
     List<FollowerStatus> heard = Source.of(server).map(Source::followers).orElse(List.of());
     List<FollowerStatus> known = new ArrayList<>();
-    for (Entry enrolment : Enrolment.entries(directory)) {
+    for (Entry enrolment : Permit.enrolments(directory)) {
       Map<String, Permit> permits = new HashMap<>(Permit.latestIn(enrolment));
       permits.values().removeIf(permit -> !permit.mayBeInUseAt(now));
       for (FollowerStatus status : heard) {

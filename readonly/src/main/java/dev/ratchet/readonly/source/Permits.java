@@ -3,8 +3,8 @@ package dev.ratchet.readonly.source;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.readonly.link.CallThreads;
 import dev.ratchet.readonly.link.Messages;
-import dev.ratchet.readonly.link.Permit;
 import dev.ratchet.schema.Types;
+import dev.ratchet.server.Permit;
 import dev.ratchet.server.ServingParts;
 import dev.ratchet.store.StoreClosedException;
 import dev.ratchet.write.request.Mod;
@@ -57,7 +57,13 @@ final class Permits {
         run.handle().timeMillis() + Math.clamp(termMillis, 0, Permit.LONGEST_TERM.toMillis());
     gathered
         .computeIfAbsent(enrolment.id(), _ -> new HashMap<>())
-        .put(asker.address(), new Permit(asker.address(), asker.site(), asker.details(), end));
+        .put(
+            asker.address(),
+            new Permit(
+                asker.address(),
+                asker.site(),
+                Permit.details(asker.details(), asker.newestFormat()),
+                end));
   }
 
   /** If it is not saved, the server is asked again at its next call. */
@@ -120,11 +126,14 @@ final class Permits {
     kept.values().removeIf(permit -> !permit.mayBeInUseAt(nowMillis));
     List<Permit> added = new ArrayList<>();
     for (Permit permit : wanted.values()) {
-      if (kept.get(permit.address()) instanceof Permit held
-          ? permit.endMillis() - held.endMillis() >= LEAST_GAIN.toMillis()
-          : kept.size() < Source.MOST_CLONES) {
-        kept.put(permit.address(), permit);
-        added.add(permit);
+      Permit held = kept.get(permit.address());
+      if (held == null
+          ? kept.size() < Source.MOST_CLONES
+          : permit.format() != held.format()
+              || permit.endMillis() - held.endMillis() >= LEAST_GAIN.toMillis()) {
+        Permit next = held == null ? permit : permit.outlasting(held);
+        kept.put(next.address(), next);
+        added.add(next);
       }
     }
     List<Permit> dropped =

@@ -3,10 +3,10 @@ package dev.ratchet.readonly.source;
 import com.unboundid.ldif.LDIFAddChangeRecord;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.readonly.link.Permit;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
+import dev.ratchet.server.Permit;
 import dev.ratchet.write.request.Mod;
 import dev.ratchet.write.request.ParsedWrite;
 import java.util.List;
@@ -56,7 +56,7 @@ public final class Removal {
 
   /** Those that wait for this server of a deleted enrolment. */
   static List<Entry> awaiting(Directory directory, Enrolment deleted, String address) {
-    return Enrolment.entries(directory).stream()
+    return Permit.enrolments(directory).stream()
         .filter(entry ->
             nameRemovedBy(Enrolment.nameOf(entry)).isPresent()
                 && Enrolment.certificateOf(entry).equals(deleted.certificate())
@@ -66,7 +66,7 @@ public final class Removal {
 
   /** Those that wait for a server which has come back under its name, with a new credential. */
   static List<Entry> replacedBy(Directory directory, Entry enrolment, String address) {
-    return Enrolment.entries(directory).stream()
+    return Permit.enrolments(directory).stream()
         .filter(entry ->
             nameRemovedBy(Enrolment.nameOf(entry))
                     .filter(Enrolment.nameOf(enrolment)::equalsIgnoreCase)

@@ -1,6 +1,7 @@
 package dev.ratchet.replication.port;
 
 import java.util.Arrays;
+import java.util.List;
 
 /** The machine and process around a replica. */
 public interface Host {
@@ -33,6 +34,11 @@ public interface Host {
   /** Whether a notice that the host once gave {@code Replica.secretReplaced} still applies. */
   default boolean lacksSecret(String notice) {
     return false;
+  }
+
+  /** The addresses of the read-only servers that may be answering, and may not read that format. */
+  default List<String> olderFollowers(int format) {
+    return List.of();
   }
 
   /** The catch-up is over, and the store is used as a serving server's from now on. */

@@ -13,13 +13,15 @@ import java.util.Set;
 
 /**
  * Moves the cluster to the newest format once every server has been seen to read it. A server that
- * is down holds the move back until it returns upgraded, or is removed.
+ * is down holds the move back until it returns upgraded, or is removed. So does a read-only server
+ * until its permit ends, since it would be shut out and go on answering.
  */
 public final class FormatUpgrade {
   private final LocalRun self;
   private final Log log;
   private final Peers peers;
   private final Set<String> ready = new HashSet<>();
+  private List<String> awaited = List.of();
   private long nextAt;
 
   public FormatUpgrade(LocalRun self, Log log, Peers peers) {
@@ -42,9 +44,27 @@ public final class FormatUpgrade {
         return;
       }
     }
-    if (peers.all().stream().allMatch(peer -> peer.format() >= Format.NEWEST)) {
+    if (peers.all().stream().allMatch(peer -> peer.format() >= Format.NEWEST)
+        && followersAreReady()) {
       begin(self, log, Format.NEWEST);
     }
+  }
+
+  private boolean followersAreReady() {
+    List<String> older = self.host().olderFollowers(Format.NEWEST);
+    if (older.isEmpty()) {
+      return true;
+    } else if (!older.equals(awaited)) {
+      awaited = older;
+      self.note(
+          Notice.VOTERS,
+          "the new format waits until these read-only servers are upgraded or removed: "
+              + String.join(", ", older));
+    }
+    // A full server may be reverted to the old release meanwhile.
+    ready.clear();
+    nextAt = self.now() + self.timing().voters().grace();
+    return false;
   }
 
   /** An old server starts the count again, since the upgrade may be on its way back. */
