@@ -58,7 +58,6 @@ public final class Security implements AutoCloseable {
   private final ScheduledThreadPoolExecutor timer;
   private final Writer writer;
   private final Configuration configuration;
-  private final ReplicaHandle replica;
   private final PasswordPool pool;
   private final HashUpgrades upgrades;
   private final Lockouts lockouts;
@@ -84,7 +83,6 @@ public final class Security implements AutoCloseable {
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("sign-in-timer").daemon().factory());
     this.writer = writer;
-    this.replica = replica;
     configuration = new Configuration(directory);
     dynamicGroups = new DynamicGroups(directory);
     pool =
