@@ -31,7 +31,7 @@ class PackageLayersTest {
     assertEachUsesOnlyEarlierOnes(
         "directory.index directory.tree",
         "directory.published directory.entry directory.search",
-        "directory.apply directory.upkeep directory.load directory",
+        "directory.apply directory.upkeep directory.load directory.migrate directory",
         "directory.verify directory.dynamic directory.recycle directory.sync");
     assertEachUsesOnlyEarlierOnes("write.request write");
   }

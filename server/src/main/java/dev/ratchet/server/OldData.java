@@ -17,7 +17,7 @@ final class OldData {
     if (format >= Format.OLDEST_SPOKEN) {
       return;
     }
-    OldTreeDeletes deletes = new OldTreeDeletes(directory);
+    OldTreeDeletes deletes = new OldTreeDeletes(directory.published());
     long applied = directory.appliedUsn();
     journal.replay(
         applied + 1,

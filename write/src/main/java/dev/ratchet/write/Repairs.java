@@ -48,7 +48,7 @@ final class Repairs {
     this.writer = writer;
     this.directory = directory;
     this.replica = replica;
-    repairs = Migrations.repairs(directory);
+    repairs = Migrations.repairs(new RepairedEntries(directory));
   }
 
   void journaled(long usn, Change change) {

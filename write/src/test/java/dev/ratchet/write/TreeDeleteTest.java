@@ -362,19 +362,19 @@ class TreeDeleteTest {
   void oneOfFormat4IsFoundUnfinishedUntilItsLastStep(@TempDir Path folder) throws Exception {
     try (WritableStore server = new WritableStore(folder)) {
       List<Dn> names = grow(server);
-      OldTreeDeletes inJournal = new OldTreeDeletes(server.directory);
+      OldTreeDeletes inJournal = new OldTreeDeletes(server.directory.published());
       int before = server.core.journal().size();
       server.core.format = Format.FOURTH;
       hideOnly(server);
       server.core.journal().stream().skip(before).forEach(inJournal::journaled);
-      assertThat(List.of(inJournal, new OldTreeDeletes(server.directory)))
+      assertThat(List.of(inJournal, new OldTreeDeletes(server.directory.published())))
           .allMatch(OldTreeDeletes::anyUnfinished);
 
       // One that only arrives later is carried out by today's steps.
       server.core.format = Format.NEWEST;
       finish(server);
       server.core.journal().stream().skip(before).forEach(inJournal::journaled);
-      assertThat(List.of(inJournal, new OldTreeDeletes(server.directory)))
+      assertThat(List.of(inJournal, new OldTreeDeletes(server.directory.published())))
           .noneMatch(OldTreeDeletes::anyUnfinished);
       assertThat(names).allMatch(dn -> server.directory.get(dn) == null);
     }

@@ -1,9 +1,6 @@
 package dev.ratchet.directory.migrate;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.dynamic.DynamicGroup;
-import dev.ratchet.directory.dynamic.DynamicGroups;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.Members;
 import dev.ratchet.schema.Types;
@@ -23,28 +20,19 @@ import java.util.stream.Stream;
  * Removes from dynamic groups the members that an earlier release's import computed and stored. A
  * rule or policy goes by stored members, so one that such a group is in gets them itself first.
  */
-record FrozenMembers(Directory directory) implements Repair {
+record FrozenMembers(Entries directory) implements Repair {
   private static final int AT_ONCE = 10_000;
 
   @Override
   public long[] suspects() {
-    return new DynamicGroups(directory).all().stream().mapToLong(DynamicGroup::id).toArray();
+    return directory.computedGroups();
   }
 
   @Override
   public boolean mend(Entry entry, Mender mender) throws InterruptedException, ExecutionException {
-    return !isComputed(entry) || removeFrom(entry, mender);
-  }
-
-  private boolean isComputed(Entry entry) {
-    return entry.hasUrls()
-        && new DynamicGroups(directory)
-            .all().stream()
-                .anyMatch(group ->
-                    group.id() == entry.id()
-                        && group.urls().size() == entry.values(DynamicGroup.URL).size())
-        && !DynamicGroup.mayStoreMembers(
-            entry.values(Types.OBJECT_CLASS.attr()), directory.schema());
+    boolean computed =
+        entry.hasUrls() && LongStream.of(suspects()).anyMatch(id -> id == entry.id());
+    return !computed || removeFrom(entry, mender);
   }
 
   private boolean removeFrom(Entry group, Mender mender)

@@ -1,7 +1,6 @@
 package dev.ratchet.directory.migrate;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Turns the values of {@code member;lang-de} and the like, which an old import may have stored as
  * plain text, into members. No client can write such a value any more.
  */
-record MembersWithOptions(Directory directory) implements Repair {
+record MembersWithOptions(Entries directory) implements Repair {
   private static final System.Logger LOG = System.getLogger("dev.ratchet.directory");
 
   @Override

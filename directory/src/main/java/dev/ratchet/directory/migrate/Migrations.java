@@ -1,6 +1,5 @@
 package dev.ratchet.directory.migrate;
 
-import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.published.PublishedState;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,7 +15,7 @@ public final class Migrations {
   /** Changes only this server's form of the data, before the first read. It may be repeated. */
   private record AtOpen(Consumer<PublishedState> work) implements Step {}
 
-  private record ByWrites(Function<Directory, Repair> repair) implements Step {}
+  private record ByWrites(Function<Entries, Repair> repair) implements Step {}
 
   /** Add at the end: a cluster records how many of the repairs it has had. */
   private static final List<Step> STEPS =
@@ -37,7 +36,7 @@ public final class Migrations {
     }
   }
 
-  public static List<Repair> repairs(Directory directory) {
+  public static List<Repair> repairs(Entries directory) {
     return STEPS.stream()
         .<Repair>mapMulti((step, found) -> {
           if (step instanceof ByWrites replicated) {

@@ -1,6 +1,6 @@
 package dev.ratchet.directory.migrate;
 
-import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.model.Change;
 import dev.ratchet.state.change.Op;
 import dev.ratchet.state.change.Payload;
@@ -14,8 +14,8 @@ import java.util.Set;
 public final class OldTreeDeletes {
   private final Set<Long> tops = new HashSet<>();
 
-  public OldTreeDeletes(Directory directory) {
-    directory.published().anomalies().hidden().unended().forEach(hidden -> take(hidden.op()));
+  public OldTreeDeletes(PublishedState published) {
+    published.anomalies().hidden().unended().forEach(hidden -> take(hidden.op()));
   }
 
   /** The next change of the journal that the store lacks. */

@@ -3,10 +3,8 @@ package dev.ratchet.directory.migrate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Cursor;
-import dev.ratchet.directory.search.Scope;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
@@ -21,7 +19,7 @@ import java.util.concurrent.ExecutionException;
  * Gives the class by which ends are found to the groups that an earlier release imported without
  * it. Finding them reads every group.
  */
-record UnmarkedGroups(Directory directory) implements Repair {
+record UnmarkedGroups(Entries directory) implements Repair {
   private static final Values MARK =
       new Values(
           /* add= */ true, Types.OBJECT_CLASS.attr(), List.of(MemberEnd.CLASS.getBytes(UTF_8)));
@@ -58,14 +56,9 @@ record UnmarkedGroups(Directory directory) implements Repair {
                     Filter.compile(
                         com.unboundid.ldap.sdk.Filter.equals("objectClass", each.name()), schema))
                 .toList());
-    Cursor cursor =
-        directory.search(
-            Objects.requireNonNull(directory.get(top)),
-            Scope.SUBTREE,
-            groups,
-            (entry, _) -> hasEnds(entry));
+    Cursor cursor = directory.search(Objects.requireNonNull(directory.get(top)), groups);
     while (!cursor.done()) {
-      if (cursor.next() instanceof Entry group) {
+      if (cursor.next() instanceof Entry group && hasEnds(group)) {
         found.add(group.id());
       }
     }
