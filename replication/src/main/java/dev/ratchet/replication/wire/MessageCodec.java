@@ -119,9 +119,7 @@ public final class MessageCodec {
       case Gathered m -> {
         m.wave().write(out.unsignedByte(143));
         out.varLong(m.lastUsn()).texts(m.sites());
-        if (format >= Format.FIFTH) {
-          out.flag(m.blocked());
-        }
+        out.flag(m.blocked());
         if (format >= Format.SIXTH) {
           out.texts(m.noticed());
         }
@@ -217,12 +215,7 @@ public final class MessageCodec {
                       to.fixed64(each.id()).varLong(each.leftMillis()).bytes(each.body()));
       case Compare _ -> out.unsignedByte(16);
       case Heads m -> out.unsignedByte(17).list(m.heads(), Position::write);
-      case SeedReply m -> {
-        out.unsignedByte(14).flag(m.granted());
-        if (format >= Format.FIFTH) {
-          out.flag(m.reverted());
-        }
-      }
+      case SeedReply m -> out.unsignedByte(14).flag(m.granted()).flag(m.reverted());
     }
   }
 
@@ -275,7 +268,7 @@ public final class MessageCodec {
       case 11 -> new Ask(in.varLong(), in.varLong(), proof(in.flag(), in.flag()));
       case 12 -> new Reply(in.varLong(), in.varLong(), Trust.read(in));
       case 13 -> new SeedAsk(in.flag());
-      case 14 -> new SeedReply(in.flag(), format >= Format.FIFTH && in.flag());
+      case 14 -> new SeedReply(in.flag(), in.flag());
       case 15 -> new Nearby(in.texts());
       case 200 ->
           new Message.Bulletins(
@@ -292,7 +285,7 @@ public final class MessageCodec {
               Position.read(in),
               in.varLong(),
               in.texts(),
-              format >= Format.FIFTH && in.flag(),
+              in.flag(),
               format >= Format.SIXTH ? in.texts() : List.of());
       case 141 -> new Departed(in.varLong(), in.list(Position::read));
       case 80 -> new WayOut(flow(in.unsignedByte()), in.varInt());
