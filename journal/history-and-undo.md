@@ -14,6 +14,8 @@ A bad job changes 100,000 entries while good writes go on. `recover` puts back a
 
 ## Undo
 
+This is the first design. [One rule](undo-by-one-rule.md) has since replaced its replay and its spare names.
+
 Writing each old value back would overwrite later good writes. Undo replays an entry's history without the author, and writes the difference. Its writes are backdated, so a good write that is still on its way from a cut-off site wins when it arrives.
 
 It keeps no state. A second run finds what is left to do, which is how a stopped undo resumes.

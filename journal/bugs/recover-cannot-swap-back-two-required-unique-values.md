@@ -6,6 +6,6 @@
 
 **Cause.** It frees a unique value by taking it from its holder first, which the class forbids.
 
-**Open.** No fix was built. A stand-in value would do, but [one that stays](undo-leaves-an-account-deleted-whose-number-it-frees.md) after a failed step is worse than this refusal.
+**Fix.** The entries get their values in one change, of which only the result is checked. See [the rule of an undo](../undo-by-one-rule.md).
 
-**Test.** `known-issues/recovery/recover-cannot-swap-back-two-required-unique-values.py`, expected to fail.
+**Test.** `PassedOnValuesTest.swappedValuesThatTheClassRequiresGoBackToo`.

@@ -6,6 +6,6 @@
 
 **Cause.** An undelete brings the tombstone's values, apart from its numbers. The backup's come only in the next write.
 
-**Open.** The undelete would have to carry the backup's unique values as it does numbers, and `UniquePlanner` and the dry run would have to plan by those. That was not built.
+**Fix.** The entry gets the backup's unique values in the change that undeletes it. See [the rule of an undo](../undo-by-one-rule.md).
 
-**Test.** The script `recover-leaves-an-account-deleted-for-a-value-that-the-backup-lacks`, which is expected to fail.
+**Test.** `PassedOnValuesTest.soDoesOneThatWasDeletedWithAValueWhichTheBackupLacks`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Subject.move` compares her former name with the one that she was given, and not with the one that the conflict has left her.
 
-**Open.** No fix was tried. The undo would have to plan a rename to the name that she was given already, once that is free.
+**Fix.** An entry that a conflict has displaced does not have its name, so it is renamed once that is free. See [the rule of an undo](../undo-by-one-rule.md).
 
-**Test.** The script `undo-across-a-cut-leaves-an-account-under-a-conflict-name`, which is expected to fail.
+**Test.** `UniqueUndoTest.aNameThatWasLostToTheJobsAddAcrossACutComesBack`.

@@ -6,6 +6,6 @@
 
 **Cause.** The second run's removal of Bob counts as someone's word on him.
 
-**Open.** [The fix for other values](undo-after-an-undone-undo-leaves-no-manager.md) was tried for members, and made a fourth run take Bob out again. `ReplayOrder` would have to place a run behind every undo of an earlier run, for each member. That was not built.
+**Fix.** An undo's own writes are always void, and undoing it only takes its mark away. See [the rule of an undo](../undo-by-one-rule.md).
 
-**Test.** The script `undo-after-an-undone-undo-empties-a-group` is expected to fail.
+**Test.** `SuccessiveUndoTest.soDoesAMember`.

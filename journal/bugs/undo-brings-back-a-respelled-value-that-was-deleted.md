@@ -6,6 +6,6 @@
 
 **Cause.** The entry still stores the new spelling, and hides it when read. `OldValues` records the stored values as those that the job found.
 
-**Open.** It would have to record only the values that show, in their stored form. That changes what every replace records, and was not built.
+**Fix.** All spellings are one value, and the delete is its last change that is not void. See [the rule of an undo](../undo-by-one-rule.md).
 
-**Test.** The script `undo-brings-back-a-respelled-value-that-was-deleted` is expected to fail.
+**Test.** `EarlierRivalsUndoTest.aValueThatOneRespelledAndTheOtherDeletedStaysOut`.

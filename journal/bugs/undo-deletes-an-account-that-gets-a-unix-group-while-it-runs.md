@@ -6,11 +6,11 @@
 
 **Cause.** Those values are stored in other entries, so the deleted entry shows no change. They can come between the undo's search for them and its delete.
 
-**Open.** We tried these on paper.
-
 | Option | Why not |
 |---|---|
 | Look again after the delete, and undelete | The account is gone for a moment, and no search finds a `manager` whose entry is deleted. |
 | Have the delete repeat the search, and check the journal's tail for such values | Exact, but only the history says whose write a value is, and a write cannot read that. |
 
-**Test.** The script of this name in `known-issues/recovery/`.
+**Fix.** After its deletes the undo catches up, reads the history again, and undeletes what has been named meanwhile. See [the rule of an undo](../undo-by-one-rule.md).
+
+**Test.** `AddedEntryUndoTest.itComesBackIfItGetsAPosixGroupJustBeforeItsDelete`.

@@ -6,8 +6,6 @@
 
 **Cause.** `EntryUses` searches for the holders of a name. It did not search `cn=config`, and no search by an entry's present name finds the other three.
 
-**Fix.** It searches `cn=config` too, which costs one more search for each name.
+**Fix.** Uses are found in one pass over the history, by ID and by every uid that the entry has had. See [the rule of an undo](../undo-by-one-rule.md).
 
-**Open.** The other three have no index by the entry, so each needs a pass over all such groups and their histories. A former `uid` may also have passed to another account, whose uses must not count. That was not built.
-
-**Test.** `AddedEntryUndoTest.aUnitStaysThatSomeoneElseHasMadeTheScopeOfARole`. The script `undo-deletes-entries-that-others-use-in-rarer-ways` shows the rest, and is expected to fail.
+**Test.** `AddedEntryUndoTest.itStaysIfAnyValueHasNamedItUnderAFormerName`.

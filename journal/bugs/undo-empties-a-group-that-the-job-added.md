@@ -6,6 +6,6 @@
 
 **Cause.** Since [the author's later edits of such an entry are undone](undo-leaves-an-added-account-enabled.md), the undo puts back a value that the author's own add wrote. The entry that it names counts as unused, and is deleted first.
 
-**Open.** No fix was tried. We kept the fix that brought this, since without it an account that an administrator had disabled stayed enabled, and nothing said so.
+**Fix.** The add of an entry that stays is not void, so the entries that it names stay too. See [the rule of an undo](../undo-by-one-rule.md).
 
-**Test.** The script of this name in `known-issues/recovery/`.
+**Test.** `AddedEntryUndoTest.whatTheAddOfAKeptGroupNamesStaysToo`.

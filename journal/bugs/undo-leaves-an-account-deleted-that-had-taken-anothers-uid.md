@@ -6,6 +6,6 @@
 
 **Cause.** She is undeleted under her old name, but with the `uid` of her tombstone.
 
-**Open.** The undelete would have to drop that value in the same change, as [`recover`'s](recover-leaves-an-account-deleted-for-a-value-that-the-backup-lacks.md) would. Undeleting her before Bob's rename fails whenever she needs a name that such a rename frees. Neither was built.
+**Fix.** An entry gets its name and its unique values in the change that undeletes it. See [the rule of an undo](../undo-by-one-rule.md).
 
-**Test.** The script `undo-leaves-an-account-deleted-that-had-taken-anothers-uid`, which is expected to fail.
+**Test.** `UniqueUndoTest.anAccountThatHadTakenAnothersUidComesBackWithItsOwn`.

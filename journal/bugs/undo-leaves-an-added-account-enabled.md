@@ -8,6 +8,6 @@
 
 **Fix.** The author's changes belong to the add only until someone else writes the entry itself. From there on it is treated as an entry that is older than `--since`. A rule for each attribute was rejected, since a member could then return without its end.
 
-**Left.** An added entry that nobody else has deleted keeps its last name, as in 0.6.0. Its former name may be that of an entry that the undo brings back.
+**Since.** By [the rule of an undo](../undo-by-one-rule.md), only the add itself stays, with the name that it gave.
 
-**Test.** `AddedEntryUndoTest.whatTheJobWroteAfterSomeoneElseIsTakenBack`, and the three after it.
+**Test.** `AddedEntryUndoTest.allThatTheJobWroteAfterItsAddIsTakenBack`.

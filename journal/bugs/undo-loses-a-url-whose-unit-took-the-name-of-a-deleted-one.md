@@ -6,6 +6,6 @@
 
 **Cause.** `Meanings.of` compares URLs as they show now. The two have become one value, so the earlier delete counts as a word on the job's URL that the job had not seen.
 
-**Open.** Comparing the entries that a URL is bound to would tell them apart. But an imported URL is bound to none, and must still equal its bound form, or a delete across a cut is undone. That needs the entry that a plain URL named at each event, and was not built.
+**Fix.** URLs are compared by the entries that their names stand for. See [the rule of an undo](../undo-by-one-rule.md).
 
-**Test.** The script `undo-loses-a-url-whose-unit-took-the-name-of-a-deleted-one` is expected to fail.
+**Test.** `ReferenceUndoTest.aUrlReturnsThoughItShowsAsOneThatSomeoneHadDeleted`.

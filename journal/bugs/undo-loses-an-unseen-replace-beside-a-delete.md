@@ -6,6 +6,6 @@
 
 **Cause.** [If one of two rival changes is a replace](undo-puts-back-the-replace-that-lost-a-cut.md), the values that the author found return. Here the author found none.
 
-**Open.** No fix was tried. With that rule, none of 400 random histories with a healed cut came out wrong, where 20 had before.
+**Fix.** The last change that is not void decides, whatever the author had seen. See [the rule of an undo](../undo-by-one-rule.md).
 
-**Test.** The script of this name in `known-issues/recovery/`.
+**Test.** `EarlierRivalsUndoTest.anUnseenReplaceOutlivesADeleteThatTheJobHadSeen`.

@@ -6,6 +6,6 @@
 
 **Cause.** That of [the emptied group](undo-empties-a-group-that-the-job-added.md): a value that the author's own add wrote is put back.
 
-**Open.** No fix was tried. Nothing is lost.
+**Fix.** Both entries have a right to the value, so no run can end with 0. The older one gets it, and the other is listed until someone gives it a value. See [the rule of an undo](../undo-by-one-rule.md).
 
-**Test.** The script of this name in `known-issues/recovery/`.
+**Test.** `UniqueUndoTest.aValueThatAKeptAddWantsTooGoesToTheOlderEntryAndIsListed`.

@@ -6,6 +6,6 @@
 
 **Cause.** `EntryPast` takes a change that another undo has taken back for someone's later word. That was so for other attributes already. It has held for keys since [none comes back past a replace](undo-puts-back-a-key-that-a-later-replace-had-ruled-out.md).
 
-**Open.** We kept that fix, since the older bug gave back access. In a model's check of 200 cases, 7 were wrong with it and 43 without. The untried fix is to count neither a change nor the undo that took it back.
+**Fix.** A change that one undo has made void stays void for the next. See [the rule of an undo](../undo-by-one-rule.md).
 
-**Test.** `known-issues/recovery/undo-of-two-jobs-leaves-out-a-key.py`, expected to fail.
+**Test.** `SuccessiveUndoTest.aReplaceThatHasBeenUndoneKeepsNoKeyOut`.

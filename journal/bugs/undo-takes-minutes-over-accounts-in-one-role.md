@@ -10,4 +10,4 @@
 
 A `memberUid` keeps its own rule, by the value's version. By the USN, each write of a busy group would have its whole history read again. And the version of a value in a record is known only by decoding that record.
 
-**Test.** `EntryUsesTest` counts the reads of records and of the history. It does not count how often a record is decoded. We ran the steps above on real servers. Under load on four cores it took over a minute before the fix, and 25 s after.
+**Test.** The lookup and its test have gone since: [the rule of an undo](../undo-by-one-rule.md) finds all uses in one pass over the history. We ran the steps above on real servers. Under load on four cores it took over a minute before the fix, and 25 s after.

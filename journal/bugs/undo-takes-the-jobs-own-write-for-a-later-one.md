@@ -8,4 +8,6 @@
 
 **Not fixed.** Taking such a stamp for the author's would undo another's repeated add. Recording an event for it would settle both, but adds one for every permissive add that changes nothing, and was not built.
 
-**Test.** The script `undo-takes-the-jobs-own-write-for-a-later-one` shows it.
+**Fix.** The history has an event for a value that is only written again. Older history lacks it, and the member is then listed. See [the rule of an undo](../undo-by-one-rule.md).
+
+**Test.** `MemberUndoTest.aMemberThatIsWrittenAgainGoesByWhoDidThat`.

@@ -89,7 +89,8 @@ record HistoryRoutes(ServedDirectory served) {
       OperatorWrites writes =
           new OperatorWrites(
               given.security(), given.caller(), Requester.STEADFAST, given.operator());
-      AuthorUndo undo = new AuthorUndo(asked, directory, service().own(), writes, heardAll);
+      AuthorUndo undo =
+          new AuthorUndo(asked, directory, service().own(), writes, served::hearsEverySite);
       return new Reply(
           200,
           Reply.BINARY,
@@ -101,7 +102,7 @@ record HistoryRoutes(ServedDirectory served) {
                     new Undoing.Line(
                         Undoing.Kind.PROBLEM, "", SITE_AWAY + " Run this again when it is back."));
               }
-              undo.run(lines);
+              undo.run(heardAll, lines);
             } catch (IllegalArgumentException refused) {
               lines.accept(
                   new Undoing.Line(Undoing.Kind.PROBLEM, "", String.valueOf(refused.getMessage())));

@@ -27,7 +27,7 @@ record ReconcileRoutes(ServedDirectory served) {
   @Nullable Object answer(AdminRequest request) throws IOException {
     return switch (request.route()) {
       case "POST /api/recover/survey" -> recover(request, Tasks.class, Recoveries::survey);
-      case "POST /api/recover/give-up" -> recover(request, Tasks.class, Recoveries::giveUp);
+      case "POST /api/recover/exchange" -> recover(request, Tasks.class, Recoveries::exchange);
       case "POST /api/recover/renumber" ->
           recover(request, Renumbering.class, Recoveries::renumber);
       case "POST /api/recover/bring-back" -> recover(request, Tasks.class, Recoveries::bringBack);

@@ -436,8 +436,8 @@ class BarTableTest extends TwoStores {
               east.directory,
               history,
               operator(),
-              true)
-          .run(_ -> {});
+              () -> true)
+          .run(true, _ -> {});
     }
   }
 }

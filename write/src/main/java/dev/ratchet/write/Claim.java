@@ -4,14 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.AttributeState;
+import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Name;
+import dev.ratchet.state.change.Op;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +55,33 @@ public record Claim(Key key, byte[] value, ValueSource source, @Nullable PosixNu
       AttributeType type, byte[] value, ValueSource source, @Nullable PosixNumber number) {
     Key key = new Key(type, ByteBuffer.wrap(type.prepare(value)), number != null);
     return new Claim(key, value, source, number);
+  }
+
+  /** The entry as edits would leave it. A name counts, since an entry shows its name's values. */
+  public static Entry supposing(Entry entry, @Nullable Name name, List<Edit> edits) {
+    if (name == null && edits.isEmpty()) {
+      return entry;
+    }
+    long version =
+        entry.state().attributes().stream()
+            .mapToLong(AttributeState::version)
+            .reduce(entry.nameStamp().version(), Math::max);
+    // Its new parent may have yet to come back.
+    Op op =
+        name == null || name.rdn().equals(entry.name().rdn())
+            ? new Op.Modify(entry.id(), edits)
+            : new Op.Rename(
+                entry.id(),
+                new Name(entry.name().parent(), name.rdn(), name.normalizedRdn()),
+                edits);
+    return Objects.requireNonNull(entry.after(op, new Stamp(version + 1, 0, RunId.IMPORT, 0)));
+  }
+
+  /** Whether an edit of the type may change an entry's claims. So may that of a number's class. */
+  public static boolean mayRestOn(AttributeType type, Set<AttributeType> unique) {
+    return unique.contains(type)
+        || SignInNames.dependOn(type, unique)
+        || PosixNumber.of(type.name()) != null;
   }
 
   /** Those of the first list that the second lacks. */

@@ -4,7 +4,6 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.Write;
-import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
@@ -17,7 +16,6 @@ import dev.ratchet.write.request.Mod;
 import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.RdnRules;
 import dev.ratchet.write.request.Refusal;
-import dev.ratchet.write.request.ValueList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,13 +26,9 @@ final class RenameOperation implements WriteOperation {
   private final Entry target;
   private final Reads reads;
   private final Rdn rdn;
-  private final Name name;
-  private final List<Mod> mods = new ArrayList<>();
-  private final List<Op> marks;
-  private final NameRecords records;
-  private final boolean soleName;
 
-  private final long lastLeft;
+  private final List<Mod> mods = new ArrayList<>();
+  private final NewName renaming;
 
   RenameOperation(ParsedWrite.Rename rename, Entry target, Reads reads) throws LDAPException {
     WriteOperation.requireMovable(target);
@@ -42,42 +36,14 @@ final class RenameOperation implements WriteOperation {
     this.reads = reads;
     Schema schema = reads.directory().schema();
     rdn = rename.newDn().rdn();
-    Rdn old = Rdn.of(target.name().rdn());
-    if (target.conflicted()) {
-      // The loser of a name conflict shows a marked value in place of its plain one.
-      mods.addAll(RdnRules.values(Mod.Kind.DELETE, target.dn().rdn(), schema));
-    }
-    for (Mod value : RdnRules.values(Mod.Kind.DELETE, old, schema)) {
-      // One that stays is stamped again, since it may have been there only for the old name.
-      if (target.conflicted() || reads.stamping().byValue(value.attr().type())) {
-        mods.add(new Mod(Mod.Kind.ADD, value.attr(), value.values()));
-      }
-      if (rename.deleteOldRdn()) {
-        mods.add(value);
-      }
-    }
+
+    mods.addAll(NewName.leaving(target, rename.deleteOldRdn(), reads));
     mods.addAll(RdnRules.values(Mod.Kind.ADD, rdn, schema));
-    followInName(old, schema.attr("name"));
-    name = RdnRules.of(newParent(rename), rdn);
+    NewName.followInName(target, rdn, mods);
+    Name name = RdnRules.of(newParent(rename), rdn);
     reads.requireFree(rename.newDn(), name, target.id());
-    soleName = reads.requireNoLookAlike(name.parent(), rdn, target.id());
-    // A change of letter case also stamps the name anew, and must not lose it to an old rival.
-    marks = reads.marksForFreeing(target);
-    records = new NameRecords(reads.directory());
-    lastLeft = NameRecords.lastLeft(target.id(), target.hasChildren(), reads.directory());
-
+    renaming = new NewName(target, name, reads);
     checkLevels(rename.newDn());
-    records.rename(target, name);
-  }
-
-  /** An entry from Active Directory stores the value of its RDN as its name. */
-  private void followInName(Rdn old, Attr attr) {
-    List<byte[]> held = target.values(attr);
-    if (held.size() == 1
-        && ValueList.indexOf(attr, held, old.avas().getFirst().value()) == 0
-        && mods.stream().noneMatch(mod -> mod.attr().equals(attr))) {
-      mods.add(new Mod(Mod.Kind.REPLACE, attr, List.of(rdn.avas().getFirst().value())));
-    }
   }
 
   private void checkLevels(Dn newDn) throws Refusal {
@@ -130,14 +96,16 @@ final class RenameOperation implements WriteOperation {
   @Override
   public Plan plan(@Nullable Entry current, @Nullable PendingEntry pending) throws LDAPException {
     Plan plan = new EntryEditor(reads, current, pending).modify(mods, true).check(rdn).finish(rdn);
-    long version = Math.max(plan.seenVersion(), target.nameStamp().version());
     return new Plan(
-        current, plan.edits(), plan.numbers(), Math.max(version, records.seenVersion()));
+        current,
+        plan.edits(),
+        plan.numbers(),
+        Math.max(plan.seenVersion(), renaming.seenVersion()));
   }
 
   @Override
   public long versionToPass() {
-    return lastLeft;
+    return renaming.versionToPass();
   }
 
   @Override
@@ -151,14 +119,6 @@ final class RenameOperation implements WriteOperation {
 
   @Override
   public List<Op> ops(List<Edit> edits, Write.Draft draft, long number) {
-    List<Op> ops = new ArrayList<>();
-    ops.add(new Op.Rename(target.id(), name, edits));
-    ops.addAll(marks);
-    ops.addAll(records.ops());
-    if (soleName) {
-      ops.add(new Op.HeldName(target.id(), name, 0, Op.HeldName.Event.SOLE_NAME));
-    }
-    ops.addAll(NameRecords.ifFirstMove(target, reads));
-    return ops;
+    return renaming.ops(edits);
   }
 }

@@ -66,6 +66,9 @@ final class WriteEffort {
       // A move may have to find how many levels lie below the entry.
       return directory.get(rename.dn()) instanceof Entry top && !isShallow(top, directory);
     }
+    if (job.update() instanceof ParsedWrite.Joint joint) {
+      return joint.parts().size() > 1;
+    }
     int values = 0;
     for (Mod mod : job.update().mods()) {
       boolean clears = mod.kind() == Mod.Kind.REPLACE || mod.values().isEmpty();

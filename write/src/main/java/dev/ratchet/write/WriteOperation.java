@@ -93,7 +93,8 @@ interface WriteOperation {
       case ParsedWrite.Delete _ ->
           new DeleteOperation(target(job, reads), job.doomed(), guard, reads);
       case ParsedWrite.Undelete undelete -> new UndeleteOperation(undelete, guard, reads);
-      case ParsedWrite.Renumber renumber -> new RenumberOperation(renumber, guard, reads);
+      case ParsedWrite.Renumber renumber -> new JointOperation(renumber.asJoint(), job, reads);
+      case ParsedWrite.Joint joint -> new JointOperation(joint, job, reads);
       case ParsedWrite.Rename rename -> new RenameOperation(rename, target(job, reads), reads);
     };
   }

@@ -103,8 +103,8 @@ public final class RecoverCommand implements Callable<Integer> {
     }
 
     @Override
-    public Results giveUp(Tasks request) throws IOException {
-      return session.post("recover/give-up", request, Results.class);
+    public Results exchange(Tasks request) throws IOException {
+      return session.post("recover/exchange", request, Results.class);
     }
 
     @Override

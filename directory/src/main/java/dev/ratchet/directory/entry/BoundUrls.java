@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +116,17 @@ public record BoundUrls(EntryFinder lookup) {
             resolver.schema(),
             dn -> Objects.requireNonNullElse(resolver.nameOrSuccessor(parts.form(dn), since), dn));
     return parts.forms.isEmpty() && url.equals(parts.url) ? stored : url.getBytes(UTF_8);
+  }
+
+  /** The entries, live or deleted, that the names in a stored value stand for. */
+  public LongStream entriesIn(byte[] stored) {
+    Parts parts = Parts.of(stored);
+    NameResolver resolver = new NameResolver(lookup);
+    Set<Dn> names = new LinkedHashSet<>();
+    addNames(parts.url.getBytes(UTF_8), resolver.schema(), names);
+    return names.stream()
+        .mapToLong(dn -> resolver.idOf(parts.form(dn)))
+        .filter(id -> id != EntryId.NONE);
   }
 
   /**

@@ -57,7 +57,9 @@ public final class Plans {
     /** The entry cannot come back without it. */
     NEEDED,
     GAINED,
-    /** The entry loses it, and the schema lets it do so before it gets any other. */
+    /**
+     * The entry loses it, and the schema lets it have its copy's values of that attribute alone.
+     */
     SPARED
   }
 

@@ -61,8 +61,11 @@ public interface Recovering {
   /** The copies need only their classes, their numbers and the unique attributes that it names. */
   Standings survey(Tasks request) throws IOException;
 
-  /** Takes from each entry the values that its copy has. */
-  Results giveUp(Tasks request) throws IOException;
+  /**
+   * Gives all the entries their copies' values in one change. The copies have only unique
+   * attributes.
+   */
+  Results exchange(Tasks request) throws IOException;
 
   Result renumber(Renumbering request) throws IOException;
 

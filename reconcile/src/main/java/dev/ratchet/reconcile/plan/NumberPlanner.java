@@ -3,17 +3,13 @@ package dev.ratchet.reconcile.plan;
 import dev.ratchet.reconcile.api.Plans.Claim;
 import dev.ratchet.reconcile.api.Plans.Move;
 import dev.ratchet.reconcile.api.Plans.Renumbering;
-import dev.ratchet.state.change.ChangeSize;
 import dev.ratchet.write.PosixNumber;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 
 /**
@@ -24,10 +20,6 @@ import java.util.Set;
  * go from their leaves on.
  */
 public final class NumberPlanner {
-  private static final int MOVES_A_CHANGE = 1024;
-
-  /** A move is an operation and up to two edits. */
-  private static final int LONGEST_RING = ChangeSize.MAX_PARTS / 3;
 
   private final PosixNumber number;
   private final Map<String, Claim> movers = new LinkedHashMap<>();
@@ -37,8 +29,6 @@ public final class NumberPlanner {
 
   private final Set<String> vacating = new HashSet<>();
   private final Set<String> promised = new HashSet<>();
-  private final List<Renumbering> renumberings = new ArrayList<>();
-  private final List<Move> unsent = new ArrayList<>();
 
   /** {@code live} has the claims of the live entries, by entryUUID. */
   public NumberPlanner(PosixNumber number, Map<String, Claim> live) {
@@ -58,7 +48,6 @@ public final class NumberPlanner {
         refuseWithWaiters(uuid);
       }
     }
-    order();
   }
 
   private void refuseWithWaiters(String first) {
@@ -70,57 +59,16 @@ public final class NumberPlanner {
     }
   }
 
-  private void order() {
-    Map<String, Long> awaited = new LinkedHashMap<>();
-    Queue<String> free = new ArrayDeque<>();
-    movers.forEach((uuid, claim) -> {
-      long holders = claim.holdersOfWanted().stream().filter(movers::containsKey).count();
-      awaited.put(uuid, holders);
-      if (holders == 0) {
-        free.add(uuid);
-      }
-    });
-    while (free.poll() instanceof String uuid) {
-      awaited.remove(uuid);
-      addTogether(List.of(uuid));
-      if (waiters.get(uuid) instanceof String waiter
-          && awaited.computeIfPresent(waiter, (_, left) -> left - 1) instanceof Long left
-          && left == 0) {
-        free.add(waiter);
-      }
-    }
-    for (String start : List.copyOf(awaited.keySet())) {
-      List<String> ring = new ArrayList<>();
-      for (String uuid = start; awaited.remove(uuid) != null; uuid = waiters.get(uuid)) {
-        ring.add(uuid);
-      }
-      if (ring.size() > LONGEST_RING) {
-        refuseWithWaiters(start);
-      } else {
-        addTogether(ring);
-      }
-    }
-    send();
-  }
-
-  private void addTogether(List<String> uuids) {
-    if (unsent.size() + uuids.size() > MOVES_A_CHANGE) {
-      send();
-    }
-    for (String uuid : uuids) {
-      unsent.add(new Move(uuid, number, Objects.requireNonNull(movers.get(uuid)).wanted()));
-    }
-  }
-
-  private void send() {
-    if (!unsent.isEmpty()) {
-      renumberings.add(new Renumbering(List.copyOf(unsent)));
-      unsent.clear();
-    }
-  }
-
   public List<Renumbering> renumberings() {
-    return renumberings;
+    Map<String, List<String>> awaited = new LinkedHashMap<>();
+    movers.forEach((uuid, claim) -> awaited.put(uuid, claim.holdersOfWanted()));
+    return Rings.inChanges(awaited, movers::containsKey).stream()
+        .map(change -> new Renumbering(change.stream().map(this::moveOf).toList()))
+        .toList();
+  }
+
+  private Move moveOf(String uuid) {
+    return new Move(uuid, number, Objects.requireNonNull(movers.get(uuid)).wanted());
   }
 
   public boolean moves(String uuid) {

@@ -100,7 +100,7 @@ public final class Planner {
     live.forEach(entry -> planner.leaveTakenValues(entry, entry.dn()));
     planner.obstacles.putAll(barred);
     return new Plan(
-        planner.uniques.givenUp(),
+        planner.uniques.exchanges(),
         planner.amendedFirst,
         planner.numbers.values().stream().flatMap(each -> each.renumberings().stream()).toList(),
         parentsFirst(planner.returns),

@@ -67,7 +67,7 @@ public final class Survey {
     if (directory.get(copy.uuid) instanceof Entry live) {
       List<Claim> claims = claims(copy, live, policy);
       List<Reference> references = withReferences ? referencesFrom(live) : List.of();
-      List<UniqueValue> values = uniques.ofAmended(live, copy, policy);
+      List<UniqueValue> values = uniques.ofAmended(live, live.dn().rdn(), copy, policy);
       return claims.isEmpty() && references.isEmpty() && values.isEmpty()
           ? null
           : new Standing(
@@ -92,17 +92,26 @@ public final class Survey {
         references.addAll(referencesFrom(revived));
         references.addAll(membershipsOf(revived));
       }
+      List<Place> places = places(given, kept);
+      Rdn name =
+          places.stream()
+              .filter(place -> !place.taken())
+              .map(place -> Rdn.of(place.rdn()))
+              .findFirst()
+              .orElse(revived.dn().rdn());
       return new Standing(
           given.uuid(),
           Presence.KEPT,
           kept.id(),
           kept.dn().toString(),
-          places(given, kept),
+          places,
           claims(copy, revived, policy),
           references,
           Stream.concat(
-                  uniques.ofReturning(revived).stream(),
-                  uniques.ofAmended(revived, copy, policy).stream())
+                  uniques
+                      .ofReturning(revived, uniques.replacements(revived, name, copy, policy))
+                      .stream(),
+                  uniques.ofAmended(revived, name, copy, policy).stream())
               .toList());
     }
     return gone(given, copy, placesInCopy(given, copy.dn.rdn()), claims(copy, null, policy));

@@ -50,7 +50,7 @@ public final class UndeletePlan {
                 List.of(place),
                 claims,
                 List.of(),
-                uniques.ofReturning(revived)));
+                uniques.ofReturning(revived, List.of())));
       } else {
         problems.put(key(entry.id()), RecycleBin.OUT_OF_REACH);
       }

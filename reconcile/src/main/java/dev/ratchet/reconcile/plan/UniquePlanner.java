@@ -14,10 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
- * Settles who gets the values that a rule makes unique. Each live holder gives its value up before
- * any entry gets one, so that chains and swaps need no order. An entry that cannot have all of an
+ * Settles who gets the values that a rule makes unique. An entry that cannot have all of an
  * attribute's values keeps those that it has.
  */
 final class UniquePlanner {
@@ -75,19 +76,26 @@ final class UniquePlanner {
     return refused.getOrDefault(entry.uuid(), List.of());
   }
 
-  /** By holder, the values that it gives up first. */
-  Map<String, List<UniqueValue>> givenUp() {
-    Map<String, List<UniqueValue>> byHolder = new LinkedHashMap<>();
+  /** See {@link Plan#exchanges}. */
+  List<Map<String, Set<String>>> exchanges() {
+    Map<String, Set<String>> attributes = new LinkedHashMap<>();
+    Map<String, List<String>> awaited = new LinkedHashMap<>();
     for (Standing entry : standings) {
       for (UniqueValue value : granted(entry)) {
-        for (String holder : value.holders()) {
-          byHolder
-              .computeIfAbsent(holder, _ -> new ArrayList<>(1))
-              .add(Objects.requireNonNull(spares.get(new Spare(holder, value.key()))));
-        }
+        value
+            .holders()
+            .forEach(holder ->
+                attributes.computeIfAbsent(holder, _ -> new TreeSet<>()).add(value.attribute()));
+        awaited.computeIfAbsent(entry.uuid(), _ -> new ArrayList<>(1)).addAll(value.holders());
       }
     }
-    return byHolder;
+    return Rings.inChanges(awaited, attributes::containsKey).stream()
+        .map(change ->
+            change.stream()
+                .collect(
+                    Collectors.toMap(
+                        uuid -> uuid, uuid -> Objects.requireNonNull(attributes.get(uuid)))))
+        .toList();
   }
 
   static String taken(UniqueValue value) {

@@ -7,6 +7,7 @@ import dev.ratchet.reconcile.api.Plans.UniqueValue;
 import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Rdn;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.write.ValueSource;
 import dev.ratchet.write.request.Mod;
@@ -17,11 +18,11 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Reads what the {@link UniquePlanner} must know of the directory. */
-final class UniqueSurvey {
+public final class UniqueSurvey {
   private final Directory directory;
   private final List<AttributeType> types;
 
-  UniqueSurvey(Directory directory) {
+  public UniqueSurvey(Directory directory) {
     this.directory = directory;
     types =
         new Configuration(directory)
@@ -32,14 +33,21 @@ final class UniqueSurvey {
     return types.stream().map(AttributeType::name).toList();
   }
 
-  /** For an entry that is undeleted. Groups may share a name, so only the write checks theirs. */
-  List<UniqueValue> ofReturning(Entry revived) {
+  /**
+   * For an entry that is undeleted. Groups may share a name, so only the write checks theirs.
+   *
+   * @param replaced its {@link #replacements}. It can do without the values that they remove.
+   */
+  List<UniqueValue> ofReturning(Entry revived, List<Mod> replaced) {
     List<UniqueValue> found = new ArrayList<>(0);
     for (AttributeType type : types) {
       ValueSource source = ValueSource.of(revived, type);
       if (source != ValueSource.GROUP_CN) {
-        revived
-            .values(type.attr())
+        List<byte[]> held = revived.values(type.attr());
+        except(
+                type.attr(),
+                held,
+                except(type.attr(), held, SchemaCheck.after(revived, type.attr(), replaced)))
             .forEach(value -> found.add(describe(Fate.NEEDED, type, value, source)));
       }
     }
@@ -54,28 +62,40 @@ final class UniqueSurvey {
         .toList();
   }
 
-  /** For an entry that gets its copy's values. */
-  List<UniqueValue> ofAmended(Entry held, CopiedEntry copy, Policy policy) {
+  /** For an entry that gets its copy's values under that name. */
+  List<UniqueValue> ofAmended(Entry held, Rdn name, CopiedEntry copy, Policy policy) {
     List<UniqueValue> found = new ArrayList<>(0);
-    List<Mod> removals = new ArrayList<>(0);
-    for (AttributeType type : types) {
-      Attr attr = type.attr();
-      if (!policy.covers(type) || !policy.overwrites(attr, copy, held, held.dn().rdn())) {
-        continue;
-      }
+    for (Attr attr : written(held, name, copy, policy)) {
       except(attr, copy.values(attr), held.values(attr))
-          .forEach(value -> found.add(describe(Fate.GAINED, type, value)));
-      List<byte[]> stored = held.storedAttribute(attr) == null ? List.of() : held.values(attr);
-      for (byte[] value : except(attr, stored, copy.values(attr))) {
-        removals.add(new Mod(Mod.Kind.DELETE, attr, List.of(value)));
-        if (SchemaCheck.refusalOf(held, removals) == null) {
-          found.add(describe(Fate.SPARED, type, value));
-        } else {
-          removals.removeLast();
+          .forEach(value -> found.add(describe(Fate.GAINED, attr.type(), value)));
+    }
+    for (Mod mod : replacements(held, name, copy, policy)) {
+      except(mod.attr(), held.values(mod.attr()), mod.values())
+          .forEach(value -> found.add(describe(Fate.SPARED, mod.attr().type(), value)));
+    }
+    return found;
+  }
+
+  /** For the attributes of which it loses a value, where the schema allows that before all else. */
+  public List<Mod> replacements(Entry held, Rdn name, CopiedEntry copy, Policy policy) {
+    List<Mod> mods = new ArrayList<>(0);
+    for (Attr attr : written(held, name, copy, policy)) {
+      if (held.storedAttribute(attr) != null
+          && !except(attr, held.values(attr), copy.values(attr)).isEmpty()) {
+        mods.add(new Mod(Mod.Kind.REPLACE, attr, copy.values(attr)));
+        if (SchemaCheck.refusalOf(held, name, mods) != null) {
+          mods.removeLast();
         }
       }
     }
-    return found;
+    return mods;
+  }
+
+  private List<Attr> written(Entry held, Rdn name, CopiedEntry copy, Policy policy) {
+    return types.stream()
+        .filter(type -> policy.covers(type) && policy.overwrites(type.attr(), copy, held, name))
+        .map(AttributeType::attr)
+        .toList();
   }
 
   private static List<byte[]> except(Attr attr, List<byte[]> values, List<byte[]> others) {

@@ -12,15 +12,22 @@ import dev.ratchet.reconcile.api.Plans.Move;
 import dev.ratchet.reconcile.api.Plans.Return;
 import dev.ratchet.reconcile.api.Recovering.Result;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
+import dev.ratchet.reconcile.plan.UniqueSurvey;
 import dev.ratchet.reconcile.plan.ValuePlan;
+import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.reconcile.write.DeletedCopies;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Name;
+import dev.ratchet.write.request.JointPart;
+import dev.ratchet.write.request.Mod;
 import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.RdnRules;
 import dev.ratchet.write.request.WriteOptions;
 import dev.ratchet.write.request.WriteResult;
 import java.util.ArrayList;
@@ -71,7 +78,7 @@ final class RecoveredEntry {
   }
 
   /** It has no problem if the entry is back, also if another command has brought it back. */
-  Result bringBack(Return planned, DeletedCopies deleted) {
+  Result bringBack(Return planned, List<String> settled, DeletedCopies deleted) {
     Dn dn = Dn.of(planned.dn());
     Map<Long, Dn> parentName = new HashMap<>();
     if (!planned.parentUuid().isEmpty()) {
@@ -83,20 +90,53 @@ final class RecoveredEntry {
     }
     WriteResult result =
         planned.undeletes()
-            ? undelete(planned, dn, parentName)
+            ? undelete(planned, dn, settled, parentName)
             : add(deleted.original(given), dn, parentName);
     if (result.saved() || directory.get(uuid) != null) {
-      return new Result(dn.toString(), List.of(), "");
+      return new Result(dn.toString(), result.saved() ? List.copyOf(written) : List.of(), "");
     }
-    return halvesStep(result) ? bringBack(planned, deleted) : failed(dn, Undeletes.explain(result));
+    written.clear();
+    return halvesStep(result)
+        ? bringBack(planned, settled, deleted)
+        : failed(dn, Undeletes.explain(result));
   }
 
-  private WriteResult undelete(Return planned, Dn dn, Map<Long, Dn> parentName) {
+  /** The edits by which it gives up values that a rule makes unique, and gets its copy's. */
+  List<Mod> uniqueValues(Entry held, Rdn name, List<String> settled) {
+    CopiedEntry copy =
+        new CopiedEntry(given, directory, schema, attr -> policy.covers(attr.type()));
+    return new UniqueSurvey(directory)
+        .replacements(held, name, copy, policy).stream()
+            .filter(mod -> !settled.contains(mod.attr().name()))
+            .toList();
+  }
+
+  private WriteResult undelete(
+      Return planned, Dn dn, List<String> settled, Map<Long, Dn> parentName) {
     Map<Attr, List<byte[]>> numbers = new LinkedHashMap<>();
     for (Move move : planned.numbers()) {
       numbers.put(
           move.number().type().attr(),
           move.to().isEmpty() ? List.of() : List.of(move.to().getBytes(UTF_8)));
+    }
+    if (Tombstone.of(directory, planned.keptId()) instanceof Tombstone kept
+        && kept.undeletedAnywhere() instanceof Entry held
+        && uniqueValues(held, dn.rdn(), settled) instanceof List<Mod> unique
+        && !unique.isEmpty()) {
+      // It must not come back with a value that it is to lose, which another entry may have by now.
+      unique.forEach(mod -> written.add(mod.attr().name()));
+      List<Mod> mods = new ArrayList<>(unique);
+      numbers.forEach((attr, values) -> mods.add(new Mod(Mod.Kind.REPLACE, attr, values)));
+      long parent = parentName.keySet().stream().findAny().orElse(EntryId.LOST_AND_FOUND);
+      Name name =
+          dn.rdn().equals(kept.markedRdn()) || dn.rdn().equals(held.dn().rdn())
+              ? new Name(parent, kept.name().rdn(), kept.name().normalizedRdn())
+              : RdnRules.of(parent, dn.rdn());
+      JointPart part =
+          new JointPart(
+              held.id(), JointPart.Fate.RETURNS, held.dn(), dn, name, mods, JointPart.ANY);
+      return writes.reproduce(
+          new ParsedWrite.Joint(List.of(part)), WriteOptions.ifStillNamed(parentName), "recover");
     }
     return writes.write(
         new ParsedWrite.Undelete(dn, planned.keptId(), numbers, true),

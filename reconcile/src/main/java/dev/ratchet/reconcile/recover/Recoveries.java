@@ -15,7 +15,6 @@ import dev.ratchet.reconcile.api.Recovering;
 import dev.ratchet.reconcile.api.Refusal;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
 import dev.ratchet.reconcile.plan.Survey;
-import dev.ratchet.reconcile.write.CopiedEntry;
 import dev.ratchet.reconcile.write.DeletedCopies;
 import dev.ratchet.reconcile.write.MemberChanges;
 import dev.ratchet.reconcile.write.OperatorWrites;
@@ -28,6 +27,7 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.security.signin.ServiceKeys;
+import dev.ratchet.write.request.JointPart;
 import dev.ratchet.write.request.Mod;
 import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.WriteOptions;
@@ -35,7 +35,6 @@ import dev.ratchet.write.request.WriteResult;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -74,28 +73,32 @@ public record Recoveries(Directory directory, OperatorWrites writes, BooleanSupp
   }
 
   @Override
-  public Results giveUp(Tasks request) {
-    return new Results(
-        Waves.run(request.tasks(), _ -> 0, this::storedBytes, task -> giveUp(task.copy())));
-  }
-
-  private Result giveUp(EntryCopy copy) {
-    if (!(directory.get(UUID.fromString(copy.uuid())) instanceof Entry live)) {
-      return new Result("", List.of(), "");
+  public Results exchange(Tasks request) {
+    List<JointPart> parts = new ArrayList<>();
+    List<List<String>> written = new ArrayList<>();
+    for (Task task : request.tasks()) {
+      List<Mod> mods = List.of();
+      if (directory.get(UUID.fromString(task.copy().uuid())) instanceof Entry live) {
+        mods =
+            entry(task.copy(), request.terms(), directory.schema())
+                .uniqueValues(live, live.dn().rdn(), task.settled());
+        if (!mods.isEmpty()) {
+          parts.add(JointPart.editing(live.id(), live.dn(), mods));
+        }
+      }
+      written.add(mods.stream().map(mod -> mod.attr().name()).toList());
     }
-    CopiedEntry going = new CopiedEntry(copy, directory, directory.schema(), _ -> true);
-    List<Mod> removals =
-        going.attributeNames().stream()
-            .map(attr -> new Mod(Mod.Kind.DELETE, attr, going.values(attr)))
-            .toList();
     WriteResult result =
-        writes.reproduce(
-            new ParsedWrite.Modify(live.dn(), removals),
-            WriteOptions.ifStillNamed(Map.of(live.id(), live.dn())),
-            "recover");
-    return result.saved()
-        ? new Result("", going.attributeNames().stream().map(Attr::name).toList(), "")
-        : new Result("", List.of(), Undeletes.explain(result));
+        parts.isEmpty()
+            ? null
+            : writes.reproduce(new ParsedWrite.Joint(parts), WriteOptions.NONE, "recover");
+    return new Results(
+        written.stream()
+            .map(set ->
+                result == null || result.saved()
+                    ? new Result("", set, "")
+                    : new Result("", List.of(), Undeletes.explain(result)))
+            .toList());
   }
 
   private int storedBytes(Task task) {
@@ -106,6 +109,7 @@ public record Recoveries(Directory directory, OperatorWrites writes, BooleanSupp
 
   @Override
   public Result renumber(Renumbering request) {
+    Attr attr = request.moves().getFirst().number().type().attr();
     List<ParsedWrite.Renumber.Move> moves = new ArrayList<>();
     for (Move move : request.moves()) {
       if (directory.get(UUID.fromString(move.uuid())) instanceof Entry live) {
@@ -115,7 +119,6 @@ public record Recoveries(Directory directory, OperatorWrites writes, BooleanSupp
     if (moves.isEmpty()) {
       return new Result("", List.of(), "it was deleted meanwhile; run the command again");
     }
-    Attr attr = request.moves().getFirst().number().type().attr();
     WriteResult result =
         writes.reproduce(new ParsedWrite.Renumber(attr, moves), WriteOptions.NONE, "recover");
     return result.saved()
@@ -145,7 +148,7 @@ public record Recoveries(Directory directory, OperatorWrites writes, BooleanSupp
               RecoveredEntry entry = entry(task.copy(), terms, schema);
               return terms.dryRun()
                   ? entry.foreseeReturn(planned(task), deleted)
-                  : entry.bringBack(planned(task), deleted);
+                  : entry.bringBack(planned(task), task.settled(), deleted);
             }));
   }
 

@@ -5,13 +5,11 @@ import dev.ratchet.reconcile.api.Plans.Move;
 import dev.ratchet.reconcile.api.Plans.Renumbering;
 import dev.ratchet.reconcile.api.Plans.Return;
 import dev.ratchet.reconcile.api.Plans.Standing;
-import dev.ratchet.reconcile.api.Plans.UniqueValue;
 import dev.ratchet.reconcile.api.Recovering;
 import dev.ratchet.reconcile.api.Recovering.Result;
 import dev.ratchet.reconcile.api.Recovering.Task;
 import dev.ratchet.reconcile.api.Recovering.Tasks;
 import dev.ratchet.reconcile.api.Recovering.Terms;
-import dev.ratchet.reconcile.api.Undo.CopiedValues;
 import dev.ratchet.reconcile.api.Undo.EntryCopy;
 import dev.ratchet.reconcile.api.Undo.EntryOutcome;
 import dev.ratchet.reconcile.plan.Foresight;
@@ -20,7 +18,6 @@ import dev.ratchet.reconcile.plan.Planner;
 import dev.ratchet.state.change.EntryId;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,7 +29,6 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * One run of {@code ratchet recover}. It makes one plan before it writes anything. A dry run takes
@@ -74,6 +70,7 @@ public final class Recovery {
   private final BackupEntries backup;
   private final Recovering server;
   private Terms terms;
+  private List<String> uniqueAttributes = List.of();
   private final Set<String> stillDeleted = new HashSet<>();
   private final Map<String, Progress> unreported = new LinkedHashMap<>();
 
@@ -96,7 +93,7 @@ public final class Recovery {
           progress(uuid).barred = obstacle.barsValues();
         });
     try {
-      giveUp(plan);
+      exchange(plan);
       if (!terms.dryRun()) {
         amendFirst(ids, plan);
       } else if (ids.contains(EntryId.SCHEMA)) {
@@ -114,38 +111,31 @@ public final class Recovery {
 
   private List<Standing> survey(List<Long> ids) throws IOException {
     List<Standing> standings = new ArrayList<>();
-    List<String> unique = server.survey(new Tasks(terms, List.of())).uniqueAttributes();
+    uniqueAttributes = server.survey(new Tasks(terms, List.of())).uniqueAttributes();
     for (int from = 0; from < ids.size(); from += OUTLINES_A_REQUEST) {
       List<Task> tasks =
           ids.subList(from, Math.min(ids.size(), from + OUTLINES_A_REQUEST)).stream()
-              .map(id -> new Task(backup.outline(id, unique), null, List.of()))
+              .map(id -> new Task(backup.outline(id, uniqueAttributes), null, List.of()))
               .toList();
       standings.addAll(server.survey(new Tasks(terms, tasks)).standings());
     }
     return standings;
   }
 
-  private void giveUp(Plan plan) throws IOException {
-    if (terms.dryRun()) {
-      return;
+  private void exchange(Plan plan) throws IOException {
+    for (Map<String, Set<String>> change :
+        terms.dryRun() ? List.<Map<String, Set<String>>>of() : plan.exchanges()) {
+      List<Task> tasks = new ArrayList<>();
+      change.forEach((uuid, names) -> {
+        List<String> others =
+            uniqueAttributes.stream().filter(name -> !names.contains(name)).toList();
+        tasks.add(new Task(backup.outline(backup.idOf(uuid), uniqueAttributes), null, others));
+      });
+      List<Result> results = server.exchange(new Tasks(terms, tasks)).results();
+      for (int i = 0; i < tasks.size(); i++) {
+        progress(tasks.get(i)).add(results.get(i));
+      }
     }
-    send(
-        List.copyOf(plan.givenUp().entrySet()),
-        holder -> {
-          Map<String, List<byte[]>> values =
-              holder.getValue().stream()
-                  .collect(
-                      Collectors.groupingBy(
-                          UniqueValue::attribute,
-                          Collectors.mapping(
-                              value -> Base64.getDecoder().decode(value.base64()),
-                              Collectors.toList())));
-          List<CopiedValues> going = new ArrayList<>();
-          values.forEach((name, some) -> going.add(CopiedValues.of(name, some)));
-          return task(backup.outline(backup.idOf(holder.getKey()), List.of()).with(going), plan);
-        },
-        server::giveUp,
-        (task, result) -> progress(task).add(result));
   }
 
   /** The schema goes first too, since other copies may need it. Problems are met again later. */
@@ -179,9 +169,9 @@ public final class Recovery {
         planned -> {
           long id = backup.idOf(planned.uuid());
           return new Task(
-              planned.undeletes() ? backup.outline(id, List.of()) : backup.copy(id),
+              planned.undeletes() ? backup.outline(id, uniqueAttributes) : backup.copy(id),
               planned,
-              List.of());
+              plan.settled().getOrDefault(planned.uuid(), List.of()));
         },
         server::bringBack,
         (task, result) -> noteReturn(Objects.requireNonNull(task.planned()), result));

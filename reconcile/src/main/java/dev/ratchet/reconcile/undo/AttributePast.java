@@ -1,313 +1,321 @@
 package dev.ratchet.reconcile.undo;
 
+import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.ValueChange;
+import dev.ratchet.history.ValueChange.Form;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Types;
-import dev.ratchet.state.change.Name;
-import java.nio.ByteBuffer;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
+import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Replays one attribute's events without the author's, to find the values that it would have. */
+/**
+ * Gives each value of one attribute what its last change that is not void has left. If there is no
+ * such change, it gets what the first one found.
+ */
 final class AttributePast {
-  /** Whether each value would be there. */
-  private final Map<ByteBuffer, Boolean> wanted = new LinkedHashMap<>();
-
-  /** The values on which the author had the last word. */
-  private final Set<ByteBuffer> authors = new LinkedHashSet<>();
-
-  /** Whether {@link #wanted} has every value that would be there. */
-  private boolean isWhole;
-
-  private ValueChange.Form form = ValueChange.Form.EDITED;
-  private @Nullable Event overruledBy;
-
-  private boolean voided;
-  private @Nullable Event authorsFirst;
-  private @Nullable Event authorsLast;
-  private @Nullable Event othersLast;
-
-  /** The values that earlier runs of the undo have written. */
-  private final Set<ByteBuffer> putBack = new LinkedHashSet<>();
+  /** What one change found of a value, and what it left. Null stands for no value. */
+  private record Said(byte[] value, byte @Nullable [] found, byte @Nullable [] left) {}
 
   private final Meanings meanings;
+  private final boolean mayLackChanges;
+  private final Map<Object, Cell> cells = new LinkedHashMap<>();
 
-  /** By meaning, the spellings and stored forms that the events have had. */
-  private final Map<Object, Set<ByteBuffer>> spellings = new HashMap<>();
+  /** Whether the cells have every value that would be there. */
+  private boolean isWhole;
 
-  private final Map<ByteBuffer, Stamp> firstRemovals = new HashMap<>();
+  /** Whether a replace that counts has removed values that the history does not list. */
+  private boolean isWiped;
 
-  AttributePast(Meanings meanings) {
+  /** Whether the undo bears on any of the void changes so far. */
+  private boolean hasBegun;
+
+  /** Whether any change has found other values than those before it had left. */
+  private boolean hasBreak;
+
+  /** Whether the values rest on the order of changes that count and had not seen each other. */
+  private boolean hasRivals;
+
+  private boolean isOrderKnown = true;
+  private long lastVoidVersion;
+  private @Nullable String doubt;
+  private @Nullable Event overruledBy;
+
+  private AttributePast(Meanings meanings, boolean mayLackChanges) {
     this.meanings = meanings;
+    this.mayLackChanges = mayLackChanges;
   }
 
-  void byUndo(ValueChange change, Event event) {
-    if (change.form() != ValueChange.Form.SECRET) {
-      putBack.addAll(keys(change.after()));
-      byAuthor(change, event);
-    } else {
-      voided = true;
+  /** The words come in the order of their changes. Rivals may merge in another, by their edits. */
+  static AttributePast of(List<Word> words, Meanings meanings, boolean mayLackChanges) {
+    AttributePast past = new AttributePast(meanings, mayLackChanges);
+    words.forEach(past::take);
+    if (past.hasBreak
+        && past.isOrderKnown
+        && words.stream().anyMatch(word -> !word.place().equals(word.event().stamp()))) {
+      past = new AttributePast(meanings, mayLackChanges);
+      words.stream()
+          .sorted(Comparator.comparing(Word::isOfUndo).thenComparing(Word::place))
+          .forEach(past::take);
     }
+    return past;
   }
 
-  /**
-   * After the last event. An earlier run may have stored a value in another form than that had,
-   * with the same meaning. That is neither missing nor unwanted.
-   */
-  void settle() {
-    if (putBack.isEmpty() || !meanings.hasStoredForms()) {
-      return;
-    }
-    Map<Object, List<byte[]>> missing =
-        toMake(true).stream().collect(Collectors.groupingBy(meanings::of));
-    for (byte[] value : toMake(false)) {
-      ByteBuffer newForm = ByteBuffer.wrap(value);
-      if (putBack.contains(newForm)
-          && missing.get(meanings.of(value)) instanceof List<byte[]> oldForms) {
-        authors.removeAll(keys(oldForms));
-        authors.remove(newForm);
-        wanted.put(newForm, true);
+  private void take(Word word) {
+    Event event = word.event();
+    ValueChange change = word.change();
+    if (event.kind() == Event.Kind.UNDELETE && event.newName() == null && !word.isVoid()) {
+      // It may have given the entry another name or number, and does not say so.
+      isWhole &= !cells.values().removeIf(cell -> cell.byVoid == null);
+    } else if (event.author().isServer() && endsMemberships(event)) {
+      for (byte[] lapsed : change.before()) {
+        cells.computeIfPresent(meanings.of(lapsed), (_, cell) -> cell.differs() ? cell : null);
       }
-    }
-  }
-
-  void byAuthor(ValueChange recorded, Event event) {
-    ValueChange change =
-        meanings.areMembers() || recorded.form() == ValueChange.Form.RELISTED
-            ? asEdit(recorded)
-            : recorded;
-    voided = false;
-    authorsFirst = authorsFirst == null ? event : authorsFirst;
-    authorsLast = event;
-    if (change.form() == ValueChange.Form.SECRET
-        || (change.form() == ValueChange.Form.REPLACED_UNKNOWN && !isWhole)) {
-      form = change.form();
-      return;
-    }
-    Set<ByteBuffer> before = keys(change.before());
-    Set<ByteBuffer> after = keys(change.after());
-    before.forEach(value -> firstRemovals.putIfAbsent(value, event.stamp()));
-    // After another's replace or respelling, the author's server may have found values that were on
-    // their way out.
-    Map<ByteBuffer, Boolean> found = new LinkedHashMap<>();
-    for (byte[] value : change.before()) {
-      List<ByteBuffer> known =
-          spellingsOf(value).stream()
-              .filter(wanted::containsKey)
-              .filter(
-                  spelling -> wanted.getOrDefault(spelling, false) || !authors.contains(spelling))
-              .toList();
-      found.put(ByteBuffer.wrap(value), !isWhole && known.isEmpty());
-      known.stream().filter(spelling -> wanted.getOrDefault(spelling, false)).forEach(before::add);
-    }
-    found.forEach(wanted::putIfAbsent);
-    change.after().forEach(this::spellingsOf);
-    after.forEach(value -> wanted.putIfAbsent(value, false));
-    boolean replaces = change.form() != ValueChange.Form.EDITED;
-    isWhole |= replaces;
-    before.addAll(replaces ? wanted.keySet() : after);
-    for (ByteBuffer value : before) {
-      if (wanted.getOrDefault(value, false) == after.contains(value)) {
-        authors.remove(value);
+    } else {
+      hasBegun |= word.isConcerned() && !word.counts();
+      Map<Object, Said> said = saidBy(change);
+      noteOrder(word, isStale(change, said));
+      said.forEach((meaning, one) -> {
+        boolean found = one.found != null;
+        cells.computeIfAbsent(meaning, _ -> new Cell(meaning, one.value, found, found && !isWiped));
+      });
+      if (meanings.hasStoredForms() && change.form() != Form.SECRET) {
+        noteForms(change);
+      }
+      if (!word.counts()) {
+        byVoid(word, said);
+      } else if ((event.author().isServer() && hasBegun) || missesPermanentLock(change)) {
+        // What a server does by itself, such as a lockout, is nobody's word against the undo.
+        write(said, replacesAll(change), (cell, left) -> cell.isThere = left != null);
       } else {
-        authors.add(value);
+        byValid(word, said);
       }
     }
   }
 
-  /** Members merge one by one, so a replace does nothing to those that it keeps or has not seen. */
-  private static ValueChange asEdit(ValueChange change) {
-    Set<ByteBuffer> kept = keys(change.before());
-    kept.retainAll(change.form() == ValueChange.Form.REPLACED ? keys(change.after()) : Set.of());
-    UnaryOperator<List<byte[]>> rest =
-        values -> values.stream().filter(value -> !kept.contains(ByteBuffer.wrap(value))).toList();
-    return new ValueChange(
-        change.attribute(),
-        ValueChange.Form.EDITED,
-        rest.apply(change.before()),
-        rest.apply(change.after()));
+  private void noteForms(ValueChange change) {
+    change.before().forEach(form -> cellOf(form).found(form));
+    for (List<byte[]> forms : List.of(change.after(), change.addedAgain())) {
+      forms.forEach(form -> cellOf(form).noteForm(form));
+    }
   }
 
-  /**
-   * Whether it undoes an earlier run, which had put values back and left one of the author's, as
-   * when it deleted the entry that this names. If that counted, neither would stay. Members merge
-   * one by one, so their events have no such order.
-   */
-  private boolean restoresAuthorsState(ValueChange change, Event event) {
-    return UndoSpan.of(event.author().command()) instanceof UndoSpan span
-        && !meanings.areMembers()
-        && authorsLast != null
-        && span.takesBack(authorsLast)
-        && change.after().isEmpty()
-        && !change.before().isEmpty()
-        && putBack.containsAll(keys(change.before()))
-        && !toMake(false).isEmpty();
+  private Cell cellOf(byte[] form) {
+    return Objects.requireNonNull(cells.get(meanings.of(form)));
   }
 
-  void byOther(ValueChange change, Event event) {
-    if (restoresAuthorsState(change, event)) {
-      byAuthor(change, event);
+  private static boolean endsMemberships(Event event) {
+    return event.values().stream().anyMatch(it -> it.attribute().equals(Types.MEMBER_END.name()));
+  }
+
+  private Map<Object, Said> saidBy(ValueChange change) {
+    Map<Object, Said> said = new LinkedHashMap<>();
+    BinaryOperator<Said> both =
+        (one, other) ->
+            new Said(
+                one.value,
+                one.found != null ? one.found : other.found,
+                one.left != null ? one.left : other.left);
+    if (change.form() != Form.SECRET) {
+      change.before().forEach(it -> said.merge(meanings.of(it), new Said(it, it, null), both));
+    }
+    change.addedAgain().forEach(it -> said.merge(meanings.of(it), new Said(it, it, it), both));
+    change.after().forEach(it -> said.merge(meanings.of(it), new Said(it, null, it), both));
+    change
+        .removedAgain()
+        .forEach(it -> said.merge(meanings.of(it), new Said(it, null, null), both));
+    return said;
+  }
+
+  /** Members merge one by one, so a replace does nothing to those that it has not seen. */
+  private boolean replacesAll(ValueChange change) {
+    return !meanings.areMembers() && change.form() != Form.EDITED && change.form() != Form.RELISTED;
+  }
+
+  private boolean isStale(ValueChange change, Map<Object, Said> said) {
+    if (change.form() == Form.SECRET || change.form() == Form.REPLACED_UNKNOWN) {
+      return false;
+    }
+    Stream<Cell> read =
+        replacesAll(change)
+            ? cells.values().stream()
+            : said.keySet().stream().flatMap(meaning -> Stream.ofNullable(cells.get(meaning)));
+    return read.anyMatch(
+        cell -> cell.isThere != (said.get(cell.meaning) instanceof Said one && one.found != null));
+  }
+
+  private void noteOrder(Word word, boolean isStale) {
+    ValueChange change = word.change();
+    isOrderKnown &=
+        change.detail() != null
+            && (!meanings.areMembers() || word.place().equals(word.event().stamp()));
+    if (word.isOfUndo() || meanings.type().equals(Types.MEMBER_END)) {
       return;
     }
-    boolean overrules;
-    othersLast = event;
-    Set<ByteBuffer> written = new LinkedHashSet<>();
-    change.before().forEach(value -> written.addAll(spellingsOf(value)));
-    change.after().forEach(value -> written.addAll(spellingsOf(value)));
-    if (change.form() == ValueChange.Form.EDITED && !corrects(change)) {
-      written.forEach(value -> wanted.put(value, false));
-      overrules = authors.removeAll(written);
-    } else if (meanings.areMembers()) {
-      // What the author did unseen still stands against the list, and is still to be undone.
-      Set<ByteBuffer> listed = new HashSet<>();
-      change.after().forEach(value -> listed.addAll(spellingsOf(value)));
-      overrules =
-          authors.removeIf(value ->
-              change.form() == ValueChange.Form.RELISTED
-                  || (wanted.getOrDefault(value, false)
-                      ? !listed.contains(value)
-                      : written.contains(value)));
-      written.removeAll(authors);
-      wanted.keySet().retainAll(authors);
-      written.forEach(value -> wanted.put(value, false));
-    } else if (change.form() == ValueChange.Form.RELISTED) {
-      // No key comes back past a replace. One of the author's that it left may have been unseen.
-      written.addAll(keys(toMake(true)));
-      written.forEach(value -> wanted.put(value, false));
-      overrules = authors.removeAll(written);
+    hasBreak |= isStale;
+    if (isStale && hasBegun && mayLackChanges) {
+      doubt = "some of whose changes the history lacks";
+    } else if (isStale && !word.counts() && hasRivals && !isOrderKnown) {
+      doubt = "whose earlier changes had not seen each other";
+    }
+    hasRivals =
+        word.counts()
+            ? isStale || (hasRivals && !replacesAll(change))
+            : hasRivals && (isStale || !replacesAll(change));
+  }
+
+  private void write(
+      Map<Object, Said> said, boolean all, BiConsumer<Cell, byte @Nullable []> writer) {
+    for (Object meaning : all ? cells.keySet() : said.keySet()) {
+      writer.accept(
+          Objects.requireNonNull(cells.get(meaning)),
+          said.get(meaning) instanceof Said one ? one.left : null);
+    }
+  }
+
+  private void byVoid(Word word, Map<Object, Said> said) {
+    Form form = word.change().form();
+    if (form == Form.SECRET) {
+      doubt = "whose old values may have been secret";
+    } else if (form == Form.REPLACED_UNKNOWN && !isWhole) {
+      doubt = "whose old values were too large to keep";
+    } else if (form == Form.REPLACED && meanings.areMembers()) {
+      said.values().removeIf(AttributePast::isKept);
+    }
+    Stamp stamp = word.event().stamp();
+    lastVoidVersion = Math.max(lastVoidVersion, stamp.version());
+    write(said, replacesAll(word.change()), (cell, left) -> cell.setByVoid(left != null, stamp));
+    isWhole |= form == Form.REPLACED && !meanings.areMembers();
+  }
+
+  private static boolean isKept(Said said) {
+    return said.found != null && said.left != null && Arrays.equals(said.found, said.left);
+  }
+
+  private void byValid(Word word, Map<Object, Said> said) {
+    ValueChange change = word.change();
+    BiConsumer<Cell, byte @Nullable []> set =
+        (cell, left) -> {
+          overruledBy = hasBegun && cell.differs() ? word.event() : overruledBy;
+          cell.set(left);
+        };
+    if (replacesAll(change) || corrects(word)) {
+      write(said, true, set);
+      isWhole = change.form() != Form.SECRET;
+      isWiped |= change.form() == Form.REPLACED_UNKNOWN;
+      doubt = null;
+    } else if (change.form() == Form.REPLACED) {
+      // It has had its say on each member that it did not edit, if it saw that member as it was.
+      write(
+          said,
+          true,
+          (cell, left) -> {
+            if ((said.get(cell.meaning) instanceof Said one && !isKept(one))
+                || cell.isThere == (left != null)) {
+              set.accept(cell, left);
+            }
+          });
     } else {
-      overrules = !authors.isEmpty() || form != ValueChange.Form.EDITED;
-      wanted.clear();
-      authors.clear();
-      isWhole = true;
-      form = ValueChange.Form.EDITED;
+      write(said, false, set);
+      if (change.form() == Form.RELISTED) {
+        afterUnlisted(set);
+      }
     }
-    keys(change.after()).forEach(value -> wanted.put(value, true));
-    overruledBy = overrules ? event : overruledBy;
+    followName(word);
   }
 
-  /** Notes this one among them. */
-  private Set<ByteBuffer> spellingsOf(byte[] value) {
-    Set<ByteBuffer> all =
-        spellings.computeIfAbsent(meanings.of(value), _ -> new LinkedHashSet<>(2));
-    all.add(ByteBuffer.wrap(value));
-    return all;
-  }
-
-  /**
-   * After a change that is nobody's word, the events so far no longer say what the author found.
-   */
-  void trustAuthorsServer() {
-    if (authorsFirst == null && !meanings.type().equals(Types.MEMBER_END)) {
-      wanted.clear();
-      isWhole = false;
-    }
-  }
-
-  /** The values of that name stay out, if the author has removed them. */
-  void giveUp(Name name) {
-    for (byte[] value : toMake(true)) {
-      if (meanings.isPartOf(name, value)) {
-        wanted.put(ByteBuffer.wrap(value), false);
-        authors.remove(ByteBuffer.wrap(value));
+  /** The history does not say which values such a replace kept. No key comes back past one. */
+  private void afterUnlisted(BiConsumer<Cell, byte @Nullable []> set) {
+    for (Cell cell : cells.values()) {
+      if (cell.differs() && meanings.areMembers()) {
+        doubt = "which has since been replaced by a list that was too long to keep";
+      } else if (cell.differs() && cell.isWanted) {
+        set.accept(cell, null);
       }
     }
   }
 
-  /** When the author first took out a value that is to come back. */
-  Stamp removal(byte[] value) {
-    return firstRemovals.getOrDefault(
-        ByteBuffer.wrap(value), Objects.requireNonNull(authorsFirst).stamp());
+  /** A rename stands for its name's values, also where it has found them as it wanted them. */
+  private void followName(Word word) {
+    for (byte[] value : meanings.valuesOf(word.givenUp())) {
+      Object meaning = meanings.of(value);
+      Cell cell = cells.computeIfAbsent(meaning, _ -> new Cell(meaning, value, true, true));
+      cell.isWanted = false;
+      cell.isDue = cell.isThere;
+    }
+    for (byte[] value : meanings.valuesOf(word.event().newName())) {
+      if (cells.get(meanings.of(value)) instanceof Cell cell && !cell.isWanted) {
+        cell.set(value);
+      }
+    }
   }
 
   /** Many clients replace an only value by deleting it and adding another. */
-  private boolean corrects(ValueChange change) {
+  private boolean corrects(Word word) {
+    ValueChange change = word.change();
     return isWhole
+        && word.event().kind() == Event.Kind.MODIFY
         && change.before().size() == 1
         && !change.after().isEmpty()
-        && keys(change.before()).equals(keys(toMake(false)))
-        && toMake(true).size() == 1
-        && Collections.frequency(wanted.values(), true) == 1;
+        && cells.values().stream().filter(cell -> cell.isThere).toList() instanceof List<Cell> there
+        && there.size() == 1
+        && there.getFirst().differs()
+        && there.getFirst().meaning.equals(meanings.of(change.before().getFirst()))
+        && cells.values().stream().filter(cell -> cell.isWanted).count() == 1;
   }
 
-  /** In their stored form: the values that the author has removed, or else added. */
-  List<byte[]> toMake(boolean present) {
-    return those(authors, present);
+  /** A reset or an unlock ends a lockout, and would have left a permanent lock that it found. */
+  private boolean missesPermanentLock(ValueChange change) {
+    return meanings.type().equals(Types.PWD_ACCOUNT_LOCKED_TIME)
+        && change.before().stream().noneMatch(Bars::isPermanent)
+        && change.after().stream().noneMatch(Bars::isPermanent)
+        && cells.values().stream()
+            .anyMatch(cell -> cell.differs() && cell.isWanted && Bars.isPermanent(cell.value));
   }
 
-  /** Whether it is among the values that the author has added. */
-  boolean isToGo(byte[] value) {
-    ByteBuffer key = ByteBuffer.wrap(value);
-    return authors.contains(key) && !wanted.getOrDefault(key, false);
+  Meanings meanings() {
+    return meanings;
   }
 
-  /** All that the events show it would have, whoever has had the last word on them. */
+  /** The values on which a void change has had the last word. */
+  List<Cell> due() {
+    return cells.values().stream().filter(cell -> cell.isDue).toList();
+  }
+
+  /** Those on which a void change may have beaten a later one, in an order that is not recorded. */
+  List<Cell> contested() {
+    return !hasBreak || isOrderKnown
+        ? List.of()
+        : cells.values().stream()
+            .filter(
+                cell -> !cell.isDue && cell.byVoid instanceof Boolean left && left != cell.isWanted)
+            .toList();
+  }
+
+  /** All that would be there, of those that any change has touched. */
   List<byte[]> wanted() {
-    return those(wanted.keySet(), true);
+    return cells.values().stream().filter(cell -> cell.isWanted).map(cell -> cell.value).toList();
   }
 
-  /** For values that have gone by themselves, unless the author had removed them before. */
-  void lapse(List<byte[]> values) {
-    keys(values).stream().filter(value -> !authors.contains(value)).forEach(wanted::remove);
+  long lastVoidVersion() {
+    return lastVoidVersion;
   }
 
-  /** All that it has had and would not have, whoever has had the last word on them. */
-  List<byte[]> unwanted() {
-    return those(wanted.keySet(), false);
+  /** Null, or a clause that says why the history does not settle the values. */
+  @Nullable String doubt() {
+    return doubt;
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole array.
-  private List<byte[]> those(Set<ByteBuffer> values, boolean present) {
-    return values.stream()
-        .filter(value -> wanted.getOrDefault(value, false) == present)
-        .map(ByteBuffer::array)
-        .toList();
-  }
-
-  boolean isAuthorsSecret() {
-    return form == ValueChange.Form.SECRET;
-  }
-
-  /** Whether an earlier run has written this secret since the author did. */
-  boolean wasVoided() {
-    return voided;
-  }
-
-  @Nullable Event authorsFirst() {
-    return authorsFirst;
-  }
-
-  @Nullable Event authorsLast() {
-    return authorsLast;
-  }
-
-  @Nullable Event othersLast() {
-    return othersLast;
-  }
-
-  boolean lacksOldValues() {
-    return form == ValueChange.Form.REPLACED_UNKNOWN;
-  }
-
-  /** The last change by which someone else wrote over one of the author's. */
+  /** The last change by which someone wrote over a void one. */
   @Nullable Event overruledBy() {
     return overruledBy;
-  }
-
-  static Set<ByteBuffer> keys(List<byte[]> values) {
-    return values.stream()
-        .map(ByteBuffer::wrap)
-        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 }

@@ -4,7 +4,6 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.EndedMembers;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
-import dev.ratchet.reconcile.plan.MovePlanner;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
@@ -17,9 +16,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The ends that a group's members would have without the author. */
+/** The ends that a group's members would have without the void changes. */
 final class EndUndo {
   private static final Attr ENDS = Types.MEMBER_END.attr();
 
@@ -27,12 +27,14 @@ final class EndUndo {
   private final Directory directory;
   private final Map<Long, List<MemberEnd>> wanted = new HashMap<>();
   private final long nowMillis;
+  private final LongPredicate isLive;
 
-  EndUndo(Subject subject, Directory directory, long nowMillis) {
+  EndUndo(Subject subject, Directory directory, long nowMillis, LongPredicate isLive) {
+    this.isLive = isLive;
     group = subject.entry();
     this.directory = directory;
     this.nowMillis = nowMillis;
-    if (subject.past().attributes().get(ENDS.name()) instanceof AttributePast past) {
+    if (subject.past().attribute(ENDS.name()) instanceof AttributePast past) {
       for (byte[] value : past.wanted()) {
         if (parse(value) instanceof MemberEnd end
             && directory.get(end.member()) instanceof Entry member) {
@@ -77,7 +79,7 @@ final class EndUndo {
    * The member whose end the value is, if that stays deleted. No write removes such a member, so
    * without its end an undelete would make it one for good.
    */
-  @Nullable UUID deletedMember(Attr attr, byte[] value, MovePlanner moves) {
+  @Nullable UUID deletedMember(Attr attr, byte[] value) {
     if (!attr.equals(ENDS) || !(parse(value) instanceof MemberEnd end)) {
       return null;
     }
@@ -88,6 +90,6 @@ final class EndUndo {
                     instanceof RecycleBin.Item kept
                 ? kept.id()
                 : EntryId.NONE;
-    return id != EntryId.NONE && moves.isLive(id) ? null : end.member();
+    return id != EntryId.NONE && isLive.test(id) ? null : end.member();
   }
 }

@@ -1,24 +1,23 @@
 package dev.ratchet.reconcile.undo;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.index.Catalog;
-import dev.ratchet.directory.search.Access;
-import dev.ratchet.directory.search.Cursor;
-import dev.ratchet.directory.search.Scope;
 import dev.ratchet.history.Event;
-import dev.ratchet.history.EventText;
 import dev.ratchet.history.History;
-import dev.ratchet.history.Query;
 import dev.ratchet.history.ValueChange;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
-import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
-import dev.ratchet.state.change.EntryId;
-import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.state.change.Author;
+import dev.ratchet.state.change.Name;
 import dev.ratchet.write.request.ValueList;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,203 +25,208 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds where others have named an entry: by memberUid, or as a manager, an owner or the like. Only
- * the history of the value's holder has such a change. Safe for any thread.
+ * Finds where changes that are not void have named the entries that void ones added or undeleted:
+ * in a value, by a uid that the entry has had, or as a parent. {@link #lastOf} is safe for any
+ * thread.
  */
 final class EntryUses {
   private static final Attr MEMBER_UID = Types.MEMBER_UID.attr();
 
+  /**
+   * A reason for an entry to stay.
+   *
+   * @param stamp that of the change which names it
+   * @param cause that change's, or for an add that stays, the one for which that does
+   */
+  record Use(Stamp stamp, Author author, Stamp cause) {
+    Use(Event event) {
+      this(event.stamp(), event.author(), event.stamp());
+    }
+  }
+
+  /** An entry's first void add or undelete, and what an add names. */
+  private record Birth(Stamp stamp, long[] names, List<ByteBuffer> uids) {}
+
   private final Directory directory;
   private final History history;
-  private final Query undone;
-  private final Map<Long, HolderPast> lists = new ConcurrentHashMap<>();
+  private final VoidChanges voids;
+  private final Map<Long, Birth> births = new HashMap<>();
+  private final Map<ByteBuffer, List<Long>> byUid = new HashMap<>();
+  private final Map<Long, Use> uses = new ConcurrentHashMap<>();
+  private final Set<Long> reached = new HashSet<>();
+  private long sinceMillis;
 
-  /** The uses that no search finds, since the author has removed the values or their holders. */
-  private final HolderPast hidden = new HolderPast();
-
-  EntryUses(Directory directory, History history, Query undone) {
+  EntryUses(Directory directory, History history, VoidChanges voids, long sinceMillis) {
     this.directory = directory;
     this.history = history;
-    this.undone = undone;
+    this.voids = voids;
+    this.sinceMillis = sinceMillis;
   }
 
-  /** Whether a change of the author's may have taken away a value by which others name an entry. */
-  boolean mayHide(Event event) {
-    return event.kind() == Event.Kind.DELETE
-        || event.values().stream()
-            .anyMatch(change -> !change.before().isEmpty() && canName(typeOf(change)));
-  }
-
-  /** For each entry with such a change, before the first call of {@link #of}. */
-  void noteHiddenIn(long holder) {
-    hidden.read(holder);
-  }
-
-  private AttributeType typeOf(ValueChange change) {
-    return directory.schema().attr(change.attribute()).type();
-  }
-
-  private static boolean canName(AttributeType type) {
-    return type.equals(Types.MEMBER_UID) || Catalog.followsNames(type);
-  }
-
-  /** A memberUid that a write has only kept may be older than the account that has it now. */
-  private static Set<Object> namedBy(ValueChange change, AttributeType type, EventText text) {
-    Set<Object> keys = new HashSet<>();
-    if (type.equals(Types.MEMBER_UID)) {
-      change.after().forEach(value -> keys.add(ValueList.normal(MEMBER_UID, value)));
-      change.before().forEach(value -> keys.remove(ValueList.normal(MEMBER_UID, value)));
-    } else {
-      change.after().forEach(value -> keys.add(text.entryIn(type, value)));
+  /** For each void event, before {@link #search}. */
+  void noteVoid(Event event) {
+    long id = event.entry();
+    List<byte[]> uids = valuesOf(event, Types.UID, ValueChange::after);
+    if (event.kind() == Event.Kind.ADD) {
+      births.put(id, new Birth(event.stamp(), namedBy(event).toArray(), uidsGivenBy(event)));
+    } else if (event.kind() == Event.Kind.UNDELETE) {
+      births.merge(
+          id,
+          new Birth(event.stamp(), new long[0], List.of()),
+          (one, other) -> one.stamp.beats(other.stamp) ? other : one);
+      uids = directory.get(id) instanceof Entry live ? live.values(Types.UID.attr()) : uids;
     }
-    return keys;
+    if (births.containsKey(id)) {
+      sinceMillis = Math.min(sinceMillis, event.stamp().timeMillis());
+    }
+    for (byte[] uid : uids) {
+      byUid.computeIfAbsent(ValueList.normal(MEMBER_UID, uid), _ -> new ArrayList<>(1)).add(id);
+    }
   }
 
-  /** The events that the entry's own history would have for a {@code member} value. */
-  List<Event> of(Entry entry) {
-    List<Event> uses = new ArrayList<>(0);
-    Consumer<@Nullable Event> take =
-        use -> {
-          if (use != null) {
-            uses.add(asMembership(entry, use));
+  boolean hasVoidBirth(long id) {
+    return births.containsKey(id);
+  }
+
+  /** Gives, once each, the entries with a void birth that the event may keep. */
+  void reachedFrom(Event event, LongConsumer visitor) {
+    Deque<Long> next = new ArrayDeque<>(List.of(event.entry()));
+    namedBy(event).forEach(next::add);
+    withUids(uidsGivenBy(event)).forEach(next::add);
+    while (next.poll() instanceof Long id) {
+      if (births.get(id) instanceof Birth birth && reached.add(id)) {
+        visitor.accept(id);
+        namedBy(birth).forEach(next::add);
+      }
+    }
+  }
+
+  /**
+   * One pass over the history, which can be made again later. Returns the entries that may stay.
+   */
+  Set<Long> search() {
+    Set<Long> used = new HashSet<>();
+    history.scan(
+        sinceMillis,
+        event -> {
+          if (event.kind() == Event.Kind.MEMBERSHIP
+              || event.author().isServer()
+              || voids.test(event)) {
+            return;
           }
-        };
-    take.accept(hidden.known(entry.id()));
-    for (byte[] uid : entry.values(Types.UID.attr())) {
-      take.accept(hidden.known(ValueList.normal(MEMBER_UID, uid)));
-      byte[] key = Types.MEMBER_UID.normalize(uid);
-      forEach(
-          new Filter.Equal(MEMBER_UID, uid, key, null),
-          group ->
-              take.accept(
-                  pastOfList(group)
-                      .use(
-                          group,
-                          ValueList.normal(MEMBER_UID, uid),
-                          group.version(MemberKind.MEMBER_UID, key))));
-    }
-    List<Filter> naming =
-        directory.schema().types().stream()
-            .filter(Catalog::followsNames)
-            .map(type -> names(type.attr(), entry))
-            .toList();
-    forEach(new Filter.Or(naming), holder -> take.accept(useAsName(holder, entry)));
-    return uses;
+          if (births.containsKey(event.entry())) {
+            used.add(event.entry());
+          }
+          LongStream.concat(namedBy(event), withUids(uidsGivenBy(event)))
+              .filter(id -> births.get(id) instanceof Birth birth && !isOlder(event, birth, id))
+              .forEach(id -> {
+                note(id, new Use(event));
+                used.add(id);
+              });
+        });
+    keepWhatAddsName(new ArrayDeque<>(used));
+    used.addAll(uses.keySet());
+    return used;
   }
 
-  private @Nullable Event useAsName(Entry holder, Entry entry) {
-    // Every entry has its own name as its distinguishedName.
-    if (holder.id() == entry.id()) {
-      return null;
-    }
-    HolderPast past = isList(holder) ? pastOfList(holder) : new HolderPast();
-    return past.useInRecord(holder, entry.id());
+  /** A value may have waited for its entry. Clocks differ, so one that has its ID never has. */
+  private static boolean isOlder(Event event, Birth birth, long id) {
+    byte[] bound = BoundName.of(id).bytes();
+    return birth.stamp.beats(event.stamp())
+        && !(event.newName() instanceof Name name && name.parent() == id)
+        && event.values().stream()
+            .flatMap(change -> change.after().stream())
+            .noneMatch(value -> Arrays.equals(value, bound));
   }
 
-  private boolean isList(Entry holder) {
-    return lists.containsKey(holder.id())
-        || holder.state().attributes().stream()
-                .filter(held -> Catalog.followsNames(holder.schema().attr(held.name()).type()))
-                .mapToInt(held -> held.values().size())
-                .sum()
-            > 1;
-  }
-
-  private static Filter names(Attr attr, Entry entry) {
-    byte[] name = entry.dnBytes();
-    return new Filter.Equal(attr, name, attr.type().normalize(name), entry.dn());
-  }
-
-  private static Event asMembership(Entry entry, Event use) {
-    return new Event(
-        entry.id(),
-        use.stamp(),
-        use.author(),
-        use.server(),
-        Event.Kind.MEMBERSHIP,
-        null,
-        null,
-        List.of());
-  }
-
-  private void forEach(Filter filter, Consumer<Entry> visitor) {
-    // A list's history says who has named what. To match it again would resolve all its names.
-    Access access = (holder, _) -> lists.containsKey(holder.id()) || filter.matches(holder);
-    for (long top : List.of(EntryId.BASE, EntryId.CONFIG)) {
-      Entry base = Objects.requireNonNull(directory.get(top));
-      Cursor listing = directory.search(base, Scope.SUBTREE, filter, access);
-      while (!listing.done()) {
-        if (listing.next() instanceof Entry holder) {
-          visitor.accept(holder);
+  private void keepWhatAddsName(Deque<Long> used) {
+    Set<Long> kept = new HashSet<>();
+    while (used.poll() instanceof Long id) {
+      Birth birth = Objects.requireNonNull(births.get(id));
+      if (kept.contains(id) || namedBy(birth).noneMatch(births::containsKey)) {
+        continue;
+      }
+      Life life =
+          new Life(EntryEvents.read(history, id, directory.schema(), voids, 0), uses.get(id));
+      if (life.isLive() && life.keptFor() instanceof Use use) {
+        kept.add(id);
+        for (long named : namedBy(birth).filter(births::containsKey).toArray()) {
+          note(named, new Use(birth.stamp, use.author, use.cause));
+          used.add(named);
         }
       }
     }
   }
 
-  /** A list's history is read once for all its values, and again only for a newer one. */
-  private HolderPast pastOfList(Entry holder) {
-    return lists.computeIfAbsent(holder.id(), _ -> new HolderPast());
+  private void note(long id, Use use) {
+    uses.merge(id, use, (one, other) -> other.stamp.beats(one.stamp) ? other : one);
   }
 
-  private final class HolderPast {
-    /** By the normal form of a memberUid, or the ID of the entry that a value names. */
-    private final Map<Object, Event> byOthers = new HashMap<>();
+  @Nullable Use lastOf(long id) {
+    return uses.get(id);
+  }
 
-    private long newestVersion = -1;
-    private long readUsn = -1;
+  private LongStream namedBy(Birth birth) {
+    return LongStream.concat(LongStream.of(birth.names), withUids(birth.uids));
+  }
 
-    /** For a value in the holder's own record, which any write of it moves to a later USN. */
-    synchronized @Nullable Event useInRecord(Entry holder, long named) {
-      if (holder.row().usn() > readUsn) {
-        history.catchUp();
-        read(holder.id());
-        readUsn = holder.row().usn();
+  private LongStream withUids(List<ByteBuffer> uids) {
+    return uids.stream()
+        .flatMap(uid -> byUid.getOrDefault(uid, List.of()).stream())
+        .mapToLong(Long::longValue);
+  }
+
+  /** The entries in the values that it leaves, and its parent. */
+  private LongStream namedBy(Event event) {
+    LongStream parent =
+        event.newName() instanceof Name name ? LongStream.of(name.parent()) : LongStream.empty();
+    return LongStream.concat(
+            parent, entriesIn(event, change -> Stream.of(change.after(), change.addedAgain())))
+        .filter(id -> id != event.entry());
+  }
+
+  /** The entries in the values that it finds or leaves. */
+  LongStream mentionedBy(Event event) {
+    return entriesIn(event, change -> Stream.of(change.before(), change.after()));
+  }
+
+  private LongStream entriesIn(Event event, Function<ValueChange, Stream<List<byte[]>>> lists) {
+    return event.values().stream()
+        .flatMapToLong(change -> {
+          Meanings meanings =
+              new Meanings(directory.schema().attr(change.attribute()).type(), directory);
+          return meanings.hasStoredForms()
+              ? lists.apply(change).flatMap(List::stream).flatMapToLong(meanings::entriesIn)
+              : LongStream.empty();
+        });
+  }
+
+  /** A memberUid that a replace has only kept may be older than the account that has it now. */
+  private List<ByteBuffer> uidsGivenBy(Event event) {
+    Set<ByteBuffer> uids = new HashSet<>(0);
+    valuesOf(event, Types.MEMBER_UID, ValueChange::after)
+        .forEach(uid -> uids.add(ValueList.normal(MEMBER_UID, uid)));
+    valuesOf(event, Types.MEMBER_UID, ValueChange::before)
+        .forEach(uid -> uids.remove(ValueList.normal(MEMBER_UID, uid)));
+    valuesOf(event, Types.MEMBER_UID, ValueChange::addedAgain)
+        .forEach(uid -> uids.add(ValueList.normal(MEMBER_UID, uid)));
+    return List.copyOf(uids);
+  }
+
+  private static List<byte[]> valuesOf(
+      Event event, AttributeType type, Function<ValueChange, List<byte[]>> list) {
+    for (ValueChange change : event.values()) {
+      if (change.attribute().equals(type.name())) {
+        return list.apply(change);
       }
-      return known(named);
     }
-
-    /** For a memberUid. By the USN, any write of a busy group would have it all read again. */
-    synchronized @Nullable Event use(Entry holder, Object key, long version) {
-      if (version > newestVersion) {
-        history.catchUp();
-        read(holder.id());
-      }
-      return known(key);
-    }
-
-    synchronized @Nullable Event known(Object key) {
-      return byOthers.get(key);
-    }
-
-    synchronized void read(long holder) {
-      EventText text = new EventText(directory);
-      var _ =
-          history.forEach(
-              new Query(holder, null, undone.sinceMillis(), Long.MAX_VALUE, ""),
-              event -> note(event, text));
-    }
-
-    private void note(Event event, EventText text) {
-      newestVersion = Math.max(newestVersion, event.stamp().version());
-      // An undo only puts a value back. Whoever wrote that value has an event of their own.
-      if (event.author().isServer()
-          || UndoSpan.of(event.author().command()) != null
-          || EntryPast.isUndone(event, undone)) {
-        return;
-      }
-      for (ValueChange change : event.values()) {
-        AttributeType type = typeOf(change);
-        if (canName(type)) {
-          for (Object key : namedBy(change, type, text)) {
-            byOthers.merge(
-                key, event, (one, other) -> one.stamp().beats(other.stamp()) ? one : other);
-          }
-        }
-      }
-    }
+    return List.of();
   }
 }

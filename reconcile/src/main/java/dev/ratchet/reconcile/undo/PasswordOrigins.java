@@ -2,7 +2,6 @@ package dev.ratchet.reconcile.undo;
 
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.history.Event;
-import dev.ratchet.history.Query;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
@@ -32,13 +31,16 @@ final class PasswordOrigins {
     UNKNOWN
   }
 
-  private final Query undone;
+  private final EntryEvents events;
+  private final long sinceMillis;
   private final Map<Origin, Step> steps = new HashMap<>();
   private final Map<Origin, Event> adds = new HashMap<>();
 
-  PasswordOrigins(List<Event> events, Query undone) {
-    this.undone = undone;
-    for (Event event : events) {
+  /** No password from before {@code sinceMillis} is the author's. */
+  PasswordOrigins(EntryEvents events, long sinceMillis) {
+    this.events = events;
+    this.sinceMillis = sinceMillis;
+    for (Event event : events.all()) {
       if (event.kind() == Event.Kind.ADD) {
         adds.put(new Origin(event.stamp()), event);
       }
@@ -76,7 +78,8 @@ final class PasswordOrigins {
   private Setter setterOf(Stamp last, int lastPosition) {
     Stamp stamp = last;
     int position = lastPosition;
-    while (steps.get(new Origin(stamp)) instanceof Step(Event event, PasswordLineage lineage)) {
+    while (!EntryEvents.precedes(stamp, sinceMillis)
+        && steps.get(new Origin(stamp)) instanceof Step(Event event, PasswordLineage lineage)) {
       int before = lineage.positions().get(position);
       if (before == PasswordLineage.NEW && !event.author().isServer()) {
         return setterOf(event);
@@ -88,13 +91,13 @@ final class PasswordOrigins {
       position = before == PasswordLineage.NEW ? position : before;
       stamp = found;
     }
-    if (adds.get(new Origin(stamp)) instanceof Event add) {
-      return setterOf(add);
+    if (EntryEvents.precedes(stamp, sinceMillis)) {
+      return Setter.OTHER;
     }
-    return EntryEvents.precedes(stamp, undone) ? Setter.OTHER : Setter.UNKNOWN;
+    return adds.get(new Origin(stamp)) instanceof Event add ? setterOf(add) : Setter.UNKNOWN;
   }
 
   private Setter setterOf(Event event) {
-    return EntryPast.isUndone(event, undone) ? Setter.AUTHOR : Setter.OTHER;
+    return events.isVoid(event) ? Setter.AUTHOR : Setter.OTHER;
   }
 }

@@ -2,6 +2,7 @@ package dev.ratchet.reconcile.undo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.history.ValueChange;
 import dev.ratchet.reconcile.plan.SchemaCheck;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
@@ -11,44 +12,76 @@ import dev.ratchet.security.signin.ServiceKeys;
 import dev.ratchet.write.request.Mod;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Makes the passwords and keys that the author has set unusable. It adds to the lists of a {@link
- * ValueUndo}.
- */
-record SecretUndo(Subject subject, List<Mod> mods, List<String> left, List<String> problems) {
+/** Makes the passwords and keys that void changes have set unusable. No old one comes back. */
+final class SecretUndo {
   /** For an entry whose class requires a password. No password matches it. */
   private static final byte[] VOID = "{VOID}".getBytes(UTF_8);
 
-  /** False if the attribute holds no secret that the author may have set. */
-  boolean plan(Attr attr, AttributePast past) {
-    boolean wrotePasswords = attr.equals(Types.USER_PASSWORD.attr()) && past.authorsLast() != null;
-    if (wrotePasswords
-        && subject.past().passwords().ofOthers(subject.entry()) instanceof List<byte[]> others) {
-      voidSecret(attr, others);
-      if (past.isAuthorsSecret() && !usable(others).isEmpty()) {
-        left.add("kept each " + attr + " that the author did not set");
+  private final Subject subject;
+  private final EntryEdits edits;
+  private final Attr attr;
+
+  /** The last void write that the undo bears on, and the last that counts if it is later. */
+  private @Nullable Word lastVoid;
+
+  private @Nullable Word overruledBy;
+
+  /** Whether an undo has written it since the last void write. */
+  private boolean wasVoided;
+
+  SecretUndo(Subject subject, EntryEdits edits, Attr attr, List<Word> words) {
+    this.subject = subject;
+    this.edits = edits;
+    this.attr = attr;
+    for (Word word : words) {
+      if (word.change().form() != ValueChange.Form.SECRET || word.event().author().isServer()) {
+        continue;
+      } else if (word.isOfUndo()) {
+        wasVoided = true;
+      } else if (!word.isVoid()) {
+        overruledBy = lastVoid == null ? null : word;
+      } else if (word.isConcerned()) {
+        lastVoid = word;
+        overruledBy = null;
+        wasVoided = false;
       }
-    } else if (past.isAuthorsSecret() && ReadAccess.declaredSecret(attr.type())) {
-      if (hasLostFactor(attr, past)) {
-        problems.add(
-            "cannot put back "
-                + attr
-                + ", so the password alone may sign in; use ratchet recover --attribute "
-                + attr);
-      } else {
-        voidSecret(attr, List.of());
-      }
-    } else if (wrotePasswords && past.othersLast() != null) {
-      OthersPasswords others = OthersPasswords.among(subject.stored(attr), subject.entry(), past);
-      voidSecret(attr, others.values());
-      if (others.doubtful()) {
-        problems.add("left a " + attr + " that may be the author's; set a new one");
-      }
-    } else {
-      return false;
     }
-    return true;
+  }
+
+  static boolean covers(Attr attr, List<Word> words) {
+    return ReadAccess.declaredSecret(attr.type())
+        && words.stream().anyMatch(word -> word.change().form() == ValueChange.Form.SECRET);
+  }
+
+  void plan(long sinceMillis) {
+    if (lastVoid == null) {
+      voidSecret(subject.stored(attr));
+    } else if (attr.equals(Types.USER_PASSWORD.attr())) {
+      planPasswords(
+          new PasswordOrigins(subject.past().events, sinceMillis).ofOthers(subject.entry()));
+    } else if (overruledBy == null && hasLostFactor(lastVoid)) {
+      edits.problems.add(
+          "cannot put back %1$s, so the password alone may sign in; use ratchet recover --attribute %1$s"
+              .formatted(attr));
+    } else if (overruledBy == null) {
+      voidSecret(List.of());
+    }
+    if (overruledBy != null) {
+      edits.keptFor(attr, overruledBy.event());
+    }
+  }
+
+  /** {@code others} is null if the history does not say who set each. */
+  private void planPasswords(@Nullable List<byte[]> others) {
+    voidSecret(others == null ? List.of() : others);
+    if (others != null && overruledBy == null && !usable(others).isEmpty()) {
+      edits.left.add("kept each " + attr + " that the author did not set");
+    } else if (others == null && overruledBy != null && !usable(subject.stored(attr)).isEmpty()) {
+      edits.problems.add("the history does not say who set its " + attr + "; set a new one");
+      overruledBy = null;
+    }
   }
 
   /** Whoever has since ended an older password has written the author's keys again. */
@@ -72,23 +105,24 @@ record SecretUndo(Subject subject, List<Mod> mods, List<String> left, List<Strin
   }
 
   /** Any other secret lets nobody in once it is gone. */
-  private boolean hasLostFactor(Attr attr, AttributePast past) {
+  private boolean hasLostFactor(Word last) {
     return SignInTerms.isSecretFactor(attr.type())
         && subject.stored(attr).isEmpty()
-        && !past.wasVoided()
-        && !subject.past().isPartOfAdd(past);
+        && !wasVoided
+        && !last.counts()
+        && !subject.past().life.isAdded();
   }
 
-  private void voidSecret(Attr attr, List<byte[]> spared) {
+  private void voidSecret(List<byte[]> spared) {
     List<byte[]> held = usable(subject.stored(attr));
     if (held.size() > usable(spared).size()) {
       Mod removal = new Mod(Mod.Kind.REPLACE, attr, usable(spared));
-      mods.add(
+      edits.mods.add(
           SchemaCheck.refusalOf(subject.entry(), List.of(removal)) == null
               ? removal
               : new Mod(Mod.Kind.REPLACE, attr, List.of(VOID)));
-    } else if (held.isEmpty()) {
-      left.add(attr + " stays voided, since an old one is never put back");
+    } else if (held.isEmpty() && (lastVoid != null || wasVoided)) {
+      edits.left.add(attr + " stays voided, since an old one is never put back");
     }
   }
 

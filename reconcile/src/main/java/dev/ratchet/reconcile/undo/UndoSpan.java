@@ -4,42 +4,40 @@ import dev.ratchet.history.AuthorFilter;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.Query;
 import dev.ratchet.state.change.Author;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import dev.ratchet.state.change.EntryId;
 
-/** Whose changes of which time an undo takes back. Its writes carry that, for later runs. */
-record UndoSpan(long sinceMillis, long untilMillis, String author) {
-  static UndoSpan of(Query undone) {
-    return new UndoSpan(
-        undone.sinceMillis(), undone.untilMillis(), Objects.requireNonNull(undone.author()).key());
+/** Whose changes of which time an undo takes back. Its mark and its writes carry that. */
+record UndoSpan(AuthorFilter author, long sinceMillis, long untilMillis) {
+  static boolean isOfUndo(Event event) {
+    return !event.author().command().subject().isEmpty();
   }
 
-  /** Null unless the command is an undo. */
-  static @Nullable UndoSpan of(Author.Command command) {
-    String[] parts = command.subject().split(" ", 3);
-    return parts.length < 3
-        ? null
-        : new UndoSpan(Long.parseLong(parts[0]), Long.parseLong(parts[1]), parts[2]);
+  /** That of an undo's mark or write. It does not reach into what was then the future. */
+  static UndoSpan of(Event ofUndo) {
+    String[] parts = ofUndo.author().command().subject().split(" ", 3);
+    return new UndoSpan(
+        AuthorFilter.ofKey(parts[2]),
+        Long.parseLong(parts[0]),
+        Math.min(Long.parseLong(parts[1]), ofUndo.stamp().timeMillis()));
   }
 
   /** As an {@link Author.Command#subject}. */
   String subject() {
-    return sinceMillis + " " + untilMillis + " " + author;
+    return sinceMillis + " " + untilMillis + " " + author.key();
   }
 
-  /** Whether it is one of those changes, or a write of an undo of all or some of them. */
-  boolean takesBack(Event event) {
+  boolean covers(Event event) {
     long time = event.stamp().timeMillis();
-    return (time >= sinceMillis
-            && time <= untilMillis
-            && AuthorFilter.ofKey(author).matches(event.author()))
-        || includes(of(event.author().command()));
+    return time >= sinceMillis && time <= untilMillis && author.matches(event.author());
   }
 
-  boolean includes(@Nullable UndoSpan other) {
-    return other != null
-        && author.equals(other.author)
+  boolean includes(UndoSpan other) {
+    return author.equals(other.author)
         && sinceMillis <= other.sinceMillis
         && other.untilMillis <= untilMillis;
+  }
+
+  Query query() {
+    return new Query(EntryId.NONE, author, sinceMillis, untilMillis, "");
   }
 }

@@ -8,7 +8,9 @@ import static dev.ratchet.write.fixture.WritableStore.modify;
 import static dev.ratchet.write.fixture.WritableStore.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.write.fixture.WritableStore;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Recoveries of values that have passed to other entries since the backup. */
@@ -53,6 +55,49 @@ class PassedOnValuesTest extends RecoveryFixture {
     assertThat(recover(ANN)).containsExactly(ANN + ": ! mail ann@h is taken");
     assertThat(recover(ANN, BOB)).hasSize(2).noneMatch(line -> line.contains("!"));
     assertThat(east.values(ANN, "mail")).containsExactly("ann@h");
+  }
+
+  @Test
+  void soDoesOneThatWasDeletedWithAValueWhichTheBackupLacks() throws Exception {
+    backUpUniqueMail();
+    save(east, mail(ANN, "ward"), delete(ANN), mail(BOB, "ward"));
+
+    assertThat(recover(ANN)).containsExactly(ANN + ": undeleted, and set mail, title");
+
+    assertThat(east.values(ANN, "mail")).containsExactly("ann@h");
+    assertThat(east.values(BOB, "mail")).containsExactly("ward@h");
+  }
+
+  @Test
+  void andOneThatHadTakenAnothersUid() throws Exception {
+    save(east, "dn: cn=unique,cn=config|objectClass: ratchetUniqueRule|ratchetAttribute: uid");
+    backUp();
+    save(east, delete(BOB), WritableStore.rename(ANN, "uid=bob", null), delete(BOB), person(BOB));
+
+    assertThat(recover(ANN)).containsExactly(ANN + ": undeleted, and set uid");
+
+    assertThat(east.values(ANN, "uid")).containsExactly("ann");
+  }
+
+  @Test
+  void swappedValuesThatTheClassRequiresGoBackToo() throws Exception {
+    BinaryOperator<String> surname = (dn, name) -> modify(dn, "replace: sn|sn: " + name);
+    save(
+        east,
+        surname.apply(ANN, "Adams"),
+        surname.apply(BOB, "Brown"),
+        "dn: cn=unique,cn=config|objectClass: ratchetUniqueRule|ratchetAttribute: sn");
+    backUp();
+    save(
+        east,
+        surname.apply(ANN, "Spare"),
+        surname.apply(BOB, "Adams"),
+        surname.apply(ANN, "Brown"));
+
+    assertThat(recover(ANN, BOB)).containsExactly(ANN + ": set sn", BOB + ": set sn");
+
+    assertThat(east.values(ANN, "sn")).containsExactly("Adams");
+    assertThat(east.values(BOB, "sn")).containsExactly("Brown");
   }
 
   @Test

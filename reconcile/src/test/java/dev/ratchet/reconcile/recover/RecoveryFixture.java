@@ -94,8 +94,8 @@ abstract class RecoveryFixture extends TwoStores {
       }
 
       @Override
-      public Results giveUp(Tasks request) {
-        return real.giveUp(request);
+      public Results exchange(Tasks request) {
+        return real.exchange(request);
       }
 
       @Override

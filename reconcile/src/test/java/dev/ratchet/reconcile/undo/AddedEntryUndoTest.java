@@ -1,7 +1,9 @@
 package dev.ratchet.reconcile.undo;
 
+import static dev.ratchet.write.fixture.WritableStore.ADMIN;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.write.fixture.WritableStore.delete;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static dev.ratchet.write.fixture.WritableStore.person;
@@ -9,10 +11,13 @@ import static dev.ratchet.write.fixture.WritableStore.rename;
 import static dev.ratchet.write.fixture.WritableStore.unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.reconcile.api.Undoing;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.WriteOptions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,7 +89,7 @@ class AddedEntryUndoTest extends UndoFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void whatTheJobWroteAfterSomeoneElseIsTakenBack(boolean undeleted) {
+  void allThatTheJobWroteAfterItsAddIsTakenBack(boolean undeleted) {
     long id = addEve();
     as(job, modify(EVE, "add: mail|mail: first@h"));
     if (undeleted) {
@@ -94,28 +99,80 @@ class AddedEntryUndoTest extends UndoFixture {
     as(admin, modify(EVE, "add: mail|mail: right@h|-|replace: nsAccountLock|nsAccountLock: TRUE"));
     as(job, modify(EVE, "replace: mail|mail: wrong@h|-|replace: nsAccountLock"));
     assertEveIsKeptWhole();
-    assertThat(east.values(EVE, "mail")).containsExactlyInAnyOrder("first@h", "right@h");
+    assertThat(east.values(EVE, "mail")).containsExactly("right@h");
     assertThat(east.values(EVE, "nsAccountLock")).containsExactly("TRUE");
   }
 
-  @Test
-  void anUndeletedOneGetsBackTheNameThatItCameBackWith() {
-    as(job, person("uid=first,o=h") + "|title: nurse", rename("uid=first,o=h", "uid=eve", null));
-    long id = east.entry(EVE).id();
-    as(admin, delete(EVE));
-    undeleteEve(admin, id);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itGetsBackTheNameThatItWasAddedWith(boolean undeleted) {
+    long id = addEve();
+    as(admin, undeleted ? delete(EVE) : modify(EVE, "replace: sn|sn: Adams"));
+    if (undeleted) {
+      undeleteEve(admin, id);
+    }
     as(job, rename(EVE, "uid=wrong", null));
+
     assertEveIsKeptWhole();
     assertThat(east.values(EVE, "uid")).containsExactly("eve");
   }
 
   @Test
-  void oneThatWasOnlyChangedKeepsItsLastName() {
-    as(job, person("uid=first,o=h") + "|title: nurse");
-    as(admin, modify("uid=first,o=h", "replace: sn|sn: Adams"));
-    as(job, rename("uid=first,o=h", "uid=eve", null));
+  void whatTheAddOfAKeptGroupNamesStaysToo() {
+    String ward = "cn=ward,o=h";
+    addEve();
+    as(job, "dn: " + ward + "|objectClass: groupOfNames|member: " + EVE);
+    as(admin, modify(ward, "add: description|description: ours"));
+    as(job, modify(ward, "replace: member|member: " + BOB));
+
     assertEveIsKeptWhole();
-    assertThat(east.values(EVE, "uid")).containsExactly("eve");
+    assertThat(east.values(ward, "member")).containsExactly(EVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "groupOfURLs|memberURL: ldap:///uid=eve,o=h??sub",
+        "groupOfUniqueNames|uniqueMember: uid=eve,o=h#'01'B",
+        "posixGroup|gidNumber: 7000|memberUid: eve"
+      })
+  void itStaysIfAnyValueHasNamedItUnderAFormerName(String group) {
+    addEve();
+    as(admin, "dn: " + UNIX + "|objectClass: " + group);
+    as(job, rename(EVE, "uid=wrong", null));
+
+    assertEveIsKeptWhole();
+  }
+
+  @Test
+  void itComesBackIfItGetsAPosixGroupJustBeforeItsDelete() {
+    as(admin, "dn: " + UNIX + "|objectClass: posixGroup|gidNumber: 7000");
+    addEve();
+    List<Undoing.Line> lines = new ArrayList<>();
+
+    start(
+        false,
+        false,
+        line -> {
+          if (line.text().startsWith("Planned") && east.values(UNIX, "memberUid").isEmpty()) {
+            as(admin, modify(UNIX, "add: memberUid|memberUid: eve"));
+          }
+          lines.add(line);
+        });
+
+    assertThat(lines).noneMatch(line -> line.kind() == Undoing.Kind.PROBLEM);
+    assertEveIsKeptWhole();
+  }
+
+  @Test
+  void itGoesOnceTheChangeThatKeptItIsUndoneToo() {
+    addEve();
+    as(admin, modify(NURSES, "add: member|member: " + EVE));
+    assertEveIsKeptWhole();
+
+    undone = ADMIN;
+
+    assertThat(undo()).contains("UNDONE " + EVE + ": deleted");
   }
 
   @Test

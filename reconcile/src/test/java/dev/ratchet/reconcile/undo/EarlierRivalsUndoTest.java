@@ -5,12 +5,14 @@ import static dev.ratchet.write.fixture.WritableStore.modify;
 import static dev.ratchet.write.fixture.WritableStore.unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.model.Format;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Undos of a replace, before which two sites had written the attribute across a cut. */
@@ -62,6 +64,45 @@ class EarlierRivalsUndoTest extends UndoFixture {
     cut(inEast, laterInWest);
     exchange();
     assertUndoLeaves(east.values(ANN, "mail"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'delete a, delete b', replace c, c", "replace a B, delete b, a"})
+  void theLastOneDecidesWhateverTheJobHadSeen(String inEast, String inWest, String value) {
+    cut(inEast, inWest);
+    assertUndoLeaves(List.of(value));
+  }
+
+  @Test
+  void aValueThatOneRespelledAndTheOtherDeletedStaysOut() {
+    cut("replace a B", "delete b");
+    exchange();
+    assertUndoLeaves(List.of("a"));
+  }
+
+  private void replaceInWestAndDeleteInEast() {
+    as(admin, edits("replace old"));
+    exchange();
+    asAdminInWest(edits("replace new"));
+    as(admin, edits("delete old"));
+  }
+
+  @Test
+  void anUnseenReplaceOutlivesADeleteThatTheJobHadSeen() {
+    replaceInWestAndDeleteInEast();
+    assertUndoLeaves(List.of("new"));
+  }
+
+  @Test
+  void formatFiveDoesNotSayInWhichOrderTheyMerged() {
+    east.core.format = Format.FIFTH;
+    replaceInWestAndDeleteInEast();
+    begin();
+    as(job, edits("replace wrong"));
+    exchange();
+
+    assertThat(undo()).singleElement().asString().startsWith("PROBLEM " + ANN + ": left mail");
+    assertThat(east.values(ANN, "mail")).containsExactly("wrong");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.ratchet.reconcile.undo;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.CAT;
+import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.write.fixture.WritableStore.delete;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static dev.ratchet.write.fixture.WritableStore.person;
@@ -10,6 +11,7 @@ import static dev.ratchet.write.fixture.WritableStore.rename;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.MemberKind;
@@ -19,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whom an undo puts back in a group. */
@@ -108,7 +111,7 @@ class MemberUndoTest extends UndoFixture {
   }
 
   @Test
-  void aReplaceOfTooManyToListHasTheLastWordToo() {
+  void afterAReplaceOfTooManyToListTheGroupIsLeftAndListed() {
     letTheJobEmptyAPosixGroup();
     as(
         admin,
@@ -117,7 +120,29 @@ class MemberUndoTest extends UndoFixture {
             IntStream.rangeClosed(0, 10_000)
                 .mapToObj(n -> "|memberUid: u" + n)
                 .collect(Collectors.joining("", "replace: memberUid", ""))));
-    assertThat(undo()).singleElement().asString().contains("kept the change of memberUid");
+    assertThat(undo())
+        .singleElement()
+        .asString()
+        .startsWith("PROBLEM " + GROUP + ": left memberUid");
+    assertThat(east.values(GROUP, "memberUid")).hasSize(10_001);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, true", "6, false", "5, true", "5, false"})
+  void aMemberThatIsWrittenAgainGoesByWhoDidThat(int format, boolean byJob) {
+    east.core.format = format;
+    as(job, modify(NURSES, "add: member|member: " + BOB));
+    as(
+        byJob ? job : admin,
+        modify(NURSES, "delete: member|member: %1$s|-|add: member|member: %1$s".formatted(BOB)));
+
+    // Format 5 has no event of such a write.
+    assertThat(undo())
+        .singleElement()
+        .asString()
+        .startsWith(format == Format.FIFTH ? "PROBLEM" : byJob ? "UNDONE" : "LEFT");
+    assertThat(east.values(NURSES, "member").contains(BOB))
+        .isEqualTo(format == Format.FIFTH || !byJob);
   }
 
   @Test

@@ -149,7 +149,7 @@ class OthersChangesUndoTest extends UndoFixture {
     history.catchUp();
     records = false;
     as(admin, modify(ANN, "replace: sn|sn: Good"));
-    assertThat(undo()).containsExactly("PROBLEM " + ANN + ": " + UndoWrites.UNKNOWN_CHANGE);
+    assertThat(undo()).containsExactly("PROBLEM " + ANN + ": " + UndoRun.UNKNOWN_CHANGE);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.ratchet.history.AuthorFilter;
 import dev.ratchet.history.Query;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.model.Format;
+import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -84,7 +85,8 @@ class PasswordUndoTest extends UndoFixture {
             dee,
             "delete: objectClass|objectClass: posixAccount|-|delete: uidNumber|-|delete: gidNumber|-|delete: homeDirectory"));
     as(admin, modify(eve, posix));
-    assertThat(undo()).contains("PROBLEM " + dee + ": uidNumber 502 is taken");
+    assertThat(undo())
+        .anyMatch(line -> line.matches("PROBLEM " + dee + ": .*uidNumber 502 is taken"));
     assertThat(east.values(dee, "userPassword")).isEmpty();
     assertThat(east.values(dee, "nsAccountLock")).containsExactly("TRUE");
   }
@@ -92,7 +94,13 @@ class PasswordUndoTest extends UndoFixture {
   @Test
   void aRefusalOfTheOtherValuesDoesNotKeepTheJobsPassword() {
     as(job, modify(ANN, "replace: sn|sn: Bad"), password("replace", "stolen-one"));
-    refusesNextWrite.set(true);
+    beforeWrite =
+        () -> {
+          if (east.lastChange().getFirst().id() == EntryId.CONFIG) {
+            beforeWrite = () -> {};
+            refusesNextWrite.set(true);
+          }
+        };
     assertThat(run(false, false)).anyMatch(line -> line.startsWith("PROBLEM"));
     assertThat(signsIn(ANN, "stolen-one")).isFalse();
   }
@@ -143,7 +151,7 @@ class PasswordUndoTest extends UndoFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {Format.FOURTH, Format.FIFTH})
+  @ValueSource(ints = {Format.FIFTH, Format.SIXTH})
   void aPasswordThatTheJobAddedGoesThoughItsOwnerHasChangedHers(int format) {
     east.core.format = format;
     undoAnAddBesideTheOwnersChange();
@@ -164,7 +172,7 @@ class PasswordUndoTest extends UndoFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {Format.FOURTH, Format.FIFTH})
+  @ValueSource(ints = {Format.FIFTH, Format.SIXTH})
   void anOlderPasswordStaysOnceSomeoneHasDeletedTheJobs(int format) {
     east.core.format = format;
     as(job, modify(ANN, "add: userPassword|userPassword: stolen-one"));
@@ -179,7 +187,7 @@ class PasswordUndoTest extends UndoFixture {
   }
 
   @Test
-  void aResetToTwoPasswordsInTheJobsSecondIsKeptAndReportedUnderFormat4() {
+  void passwordsOfUnknownAuthorsAreVoidedAndListed() {
     east.core.format = Format.FOURTH;
     writeWithinOneSecond();
     as(job, modify(ANN, "replace: userPassword|userPassword: stolen-one"));
@@ -187,9 +195,11 @@ class PasswordUndoTest extends UndoFixture {
         admin,
         modify(
             ANN, "replace: userPassword|userPassword: first-secret|userPassword: second-secret"));
-    assertThat(undo()).anyMatch(line -> line.matches("PROBLEM.*may be the author's.*"));
-    assertThat(signsIn(ANN, "first-secret")).isTrue();
-    assertThat(signsIn(ANN, "second-secret")).isTrue();
+    assertThat(undo())
+        .anyMatch(line -> line.startsWith("PROBLEM " + ANN))
+        .contains("UNDONE " + ANN + ": voided userPassword");
+    assertThat(east.values(ANN, "userPassword")).isEmpty();
+    assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
   }
 
   @ParameterizedTest
@@ -204,7 +214,7 @@ class PasswordUndoTest extends UndoFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {Format.FOURTH, Format.FIFTH})
+  @ValueSource(ints = {Format.FIFTH, Format.SIXTH})
   void aPasswordThatWasChangedInTheJobsSecondOutlivesTwoRuns(int format) {
     east.core.format = format;
     writeWithinOneSecond();

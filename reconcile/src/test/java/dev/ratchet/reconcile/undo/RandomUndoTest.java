@@ -47,8 +47,7 @@ class RandomUndoTest extends UndoFixture {
     heardEverySite = seed % 4 != 3;
     if (seed % 2 == 1) {
       int[] lines = {random.nextInt(12)};
-      var _ =
-          catchThrowable(() -> start(false, false).run(_ -> assertThat(lines[0]--).isPositive()));
+      var _ = catchThrowable(() -> start(false, false, _ -> assertThat(lines[0]--).isPositive()));
     }
     if (!heardEverySite) {
       assertThat(undo())

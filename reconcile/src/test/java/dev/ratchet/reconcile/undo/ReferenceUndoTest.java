@@ -7,6 +7,7 @@ import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.write.fixture.WritableStore.delete;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static dev.ratchet.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.unit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -162,7 +163,9 @@ class ReferenceUndoTest extends UndoFixture {
           beforeWrite = () -> {};
           as(admin, edit(ANN, "add", "manager", BOSS));
         };
-    assertThat(run(false, false)).anyMatch(line -> line.contains(BOSS + ": not deleted"));
+    assertThat(run(false, false))
+        .noneMatch(line -> line.startsWith("PROBLEM"))
+        .anyMatch(line -> line.startsWith("LEFT " + BOSS + ": kept the entry"));
     assertThat(east.values(ANN, "manager")).containsExactly(BOSS);
   }
 
@@ -202,6 +205,27 @@ class ReferenceUndoTest extends UndoFixture {
     as(job, edit(group, "delete", "memberURL", url));
     assertThat(undo()).hasSize(1);
     assertThat(east.values(group, "memberURL")).containsExactly(url);
+    assertThat(undo()).isEmpty();
+  }
+
+  @Test
+  void aUrlReturnsThoughItShowsAsOneThatSomeoneHadDeleted() {
+    String group = "cn=all,o=h";
+    String ward = "ldap:///ou=ward,o=h??one";
+    String lab = "ldap:///ou=east,o=h??one";
+    as(
+        admin,
+        unit("ou=ward,o=h"),
+        unit("ou=east,o=h"),
+        "dn: " + group + "|objectClass: groupOfURLs|memberURL: " + ward + "|memberURL: " + lab,
+        edit(group, "delete", "memberURL", lab),
+        delete("ou=east,o=h"),
+        WritableStore.rename("ou=ward,o=h", "ou=east", null));
+    as(job, edit(group, "delete", "memberURL", lab));
+
+    assertThat(undo()).hasSize(1);
+
+    assertThat(east.values(group, "memberURL")).containsExactly(lab);
     assertThat(undo()).isEmpty();
   }
 

@@ -10,6 +10,7 @@ import static dev.ratchet.write.fixture.WritableStore.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.Filter;
+import dev.ratchet.model.Format;
 import dev.ratchet.write.request.WriteOptions;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -121,6 +122,98 @@ class SuccessiveUndoTest extends UndoFixture {
     assertThat(east.values(dn, attribute)).containsExactly(BOB);
     assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
     assertThat(east.values(dn, attribute)).containsExactly(BOB);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesAMember(boolean isAdded) {
+    String eve = "uid=eve,o=h";
+    as(isAdded ? job : admin, person(eve));
+    as(
+        job,
+        modify(NURSES, "add: member|member: " + eve),
+        modify(NURSES, "delete: member|member: " + ANN));
+    undo();
+    undone = OPERATOR;
+    undo();
+    assertThat(east.values(NURSES, "member")).containsExactly(eve);
+
+    undone = JOB;
+
+    assertThat(undo()).noneMatch(line -> line.startsWith("PROBLEM"));
+    assertThat(east.values(NURSES, "member")).containsExactly(ANN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Format.FIFTH, Format.SIXTH})
+  void aReplaceThatHasBeenUndoneKeepsNoKeyOut(int format) {
+    east.core.format = format;
+    dn = ANN;
+    attribute = "sshPublicKey";
+    as(
+        admin,
+        modify(ANN, "add: objectClass|objectClass: ldapPublicKey"),
+        edit("add", "one"),
+        edit("add", "two"));
+    begin();
+    String early = since;
+    as(job, edit("delete", "two"));
+    begin();
+    as(job, edit("replace", "wrong"));
+    undo();
+
+    until = since;
+    since = early;
+
+    assertThat(undo()).allMatch(line -> line.startsWith("UNDONE"));
+    assertThat(east.values(ANN, attribute)).containsExactlyInAnyOrder("one", "two");
+  }
+
+  @Test
+  void aChangeStaysVoidThoughItsUndoHadNothingToWrite() {
+    as(job, modify(ANN, "replace: sn|sn: Bad"));
+    as(admin, modify(ANN, "replace: sn|sn: Worse"));
+    assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
+
+    undone = ADMIN;
+    undo();
+
+    assertThat(east.values(ANN, "sn")).containsExactly("One");
+  }
+
+  @Test
+  void whatTheAuthorWritesAfterItsUndoCounts() {
+    as(job, modify(ANN, "replace: sn|sn: Bad"));
+    undo();
+    as(job, modify(ANN, "replace: sn|sn: Good"));
+    as(admin, modify(ANN, "replace: sn|sn: Worse"));
+
+    undone = ADMIN;
+    undo();
+
+    assertThat(east.values(ANN, "sn")).containsExactly("Good");
+  }
+
+  @Test
+  void aPartOfAnUndoCannotBeUndone() {
+    as(
+        job,
+        modify(ANN, "replace: sn|sn: Bad"),
+        modify(ANN, "add: nsAccountLock|nsAccountLock: TRUE"));
+    undo();
+    String early = since;
+    begin();
+    String late = since;
+    since = early;
+    run(false, true);
+
+    undone = OPERATOR;
+    since = late;
+
+    assertThat(undo())
+        .singleElement()
+        .asString()
+        .startsWith("PROBLEM : An undo can be taken back only whole");
   }
 
   @Test

@@ -56,12 +56,16 @@ abstract class UndoFixture extends TwoStores {
   Caller admin;
   String undone = JOB;
   String since;
+  String until = "";
   Runnable beforeWrite = () -> {};
   Runnable beforeRead = () -> {};
   long millisBetweenWrites = 1000;
   final AtomicBoolean refusesNextWrite = new AtomicBoolean();
   boolean records = true;
-  boolean skipsNextChange;
+
+  /** The stamp of a change that the history is to lack. */
+  Stamp lost;
+
   boolean heardEverySite = true;
 
   final History history =
@@ -75,11 +79,11 @@ abstract class UndoFixture extends TwoStores {
               journal.stream()
                   .skip(from)
                   .filter(change -> !change.control())
-                  .skip(skipsNextChange ? 1 : 0)
+                  .filter(change -> !change.stamp().equals(lost))
+                  .map(UndoFixture.this::afterLoss)
                   .toList();
           if (records && !fresh.isEmpty()) {
             store.record(fresh, journal.size(), east.directory.schema(), east.core.format());
-            skipsNextChange = false;
           }
         }
 
@@ -99,6 +103,15 @@ abstract class UndoFixture extends TwoStores {
           return store.holds(stamp);
         }
       };
+
+  /** The fixture's changes do not name those before them, by which a history notices a hole. */
+  private Change afterLoss(Change change) {
+    return lost != null
+            && change.origin().equals(lost.origin())
+            && change.originUsn() > lost.originUsn()
+        ? new Change(change.stamp(), lost.originUsn(), false, change.payload())
+        : change;
+  }
 
   @BeforeEach
   void open() throws IOException {
@@ -170,7 +183,7 @@ abstract class UndoFixture extends TwoStores {
 
   List<String> run(boolean dryRun, boolean liftBars) {
     List<Undoing.Line> lines = new ArrayList<>();
-    start(dryRun, liftBars).run(lines::add);
+    start(dryRun, liftBars, lines::add);
     return lines.stream()
         .filter(line -> line.kind() != Undoing.Kind.PROGRESS)
         .map(line -> line.kind() + " " + line.dn() + ": " + line.text())
@@ -178,7 +191,7 @@ abstract class UndoFixture extends TwoStores {
         .toList();
   }
 
-  AuthorUndo start(boolean dryRun, boolean liftBars) {
+  void start(boolean dryRun, boolean liftBars, Consumer<Undoing.Line> listener) {
     passOnBoth(1000);
     history.catchUp();
     Requester requester =
@@ -195,12 +208,13 @@ abstract class UndoFixture extends TwoStores {
             beforeWrite.run();
           }
         };
-    return new AuthorUndo(
-        new Undoing.Request(undone, since, "", liftBars, dryRun),
-        east.directory,
-        history,
-        new OperatorWrites(security, security.operator(), requester, "kim@desk"),
-        heardEverySite);
+    new AuthorUndo(
+            new Undoing.Request(undone, since, until, liftBars, dryRun),
+            east.directory,
+            history,
+            new OperatorWrites(security, security.operator(), requester, "kim@desk"),
+            () -> heardEverySite)
+        .run(heardEverySite, listener);
   }
 
   void asAdminInWest(String... writes) {

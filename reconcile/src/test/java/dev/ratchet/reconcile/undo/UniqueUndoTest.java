@@ -8,9 +8,16 @@ import static dev.ratchet.write.fixture.WritableStore.modify;
 import static dev.ratchet.write.fixture.WritableStore.person;
 import static dev.ratchet.write.fixture.WritableStore.rename;
 import static dev.ratchet.write.fixture.WritableStore.unit;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.security.Security;
+import dev.ratchet.security.hashing.SiteHelp;
+import dev.ratchet.security.policy.Caller;
+import dev.ratchet.write.request.WriteOptions;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +56,7 @@ class UniqueUndoTest extends UndoFixture {
 
     assertThat(undo())
         .containsExactly(
-            "PROBLEM " + ANN + ": left mail, since another entry has its old value",
+            "PROBLEM " + ANN + ": left mail: mail ann@h is taken",
             "UNDONE " + ANN + ": voided userPassword");
   }
 
@@ -69,6 +76,107 @@ class UniqueUndoTest extends UndoFixture {
     as(admin, modify(EVE, "add: loginShell|loginShell: /bin/sh"));
     assertThat(undo()).contains("PROBLEM " + DEE + ": not undeleted: uidNumber 7001 is taken");
     assertThat(east.values(EVE, "uidNumber")).containsExactly("7001");
+  }
+
+  @Test
+  void aNumberReturnsFromAnEntryThatHadNone() {
+    as(admin, person(DEE), person(EVE), unix(DEE, 7001));
+    begin();
+    as(job, delete(DEE), unix(EVE, 7001));
+
+    assertThat(undo()).allMatch(line -> line.startsWith("UNDONE"));
+
+    assertThat(east.values(DEE, "uidNumber")).containsExactly("7001");
+    assertThat(east.values(EVE, "uidNumber")).isEmpty();
+  }
+
+  private static String rule(String attribute) {
+    return "dn: cn=unique,cn=config|objectClass: ratchetUniqueRule|ratchetAttribute: " + attribute;
+  }
+
+  @Test
+  void anAccountThatHadTakenAnothersUidComesBackWithItsOwn() {
+    as(admin, rule("uid"));
+    List<String> before = shown(east);
+    as(job, rename(BOB, "uid=bob.old", null), rename(ANN, "uid=bob", null), delete(BOB));
+
+    assertThat(undo()).allMatch(line -> line.startsWith("UNDONE"));
+
+    assertThat(shown(east)).isEqualTo(before);
+  }
+
+  @Test
+  void requiredUniqueValuesAreSwappedBackInOneChange() {
+    as(admin, surname(ANN, "Adams"), surname(BOB, "Brown"), surname(CAT, "Clark"), rule("sn"));
+    begin();
+    as(job, surname(ANN, "Spare"), surname(BOB, "Adams"), surname(ANN, "Brown"));
+
+    assertThat(undo()).hasSize(2).allMatch(line -> line.startsWith("UNDONE"));
+
+    assertThat(east.lastChange()).hasSize(2);
+    assertThat(Stream.of(ANN, BOB).map(dn -> east.values(dn, "sn")))
+        .containsExactly(List.of("Adams"), List.of("Brown"));
+  }
+
+  private static String surname(String dn, String name) {
+    return modify(dn, "replace: sn|sn: " + name);
+  }
+
+  @Test
+  void aValueThatAKeptAddWantsTooGoesToTheOlderEntryAndIsListed() {
+    as(admin, rule("mail"), mail(ANN, "ann"));
+    begin();
+    as(job, mail(ANN, "spare"), person(EVE) + "|mail: ann@h");
+    as(admin, modify(EVE, "add: pager|pager: 1"));
+    as(job, mail(EVE, "eve"));
+
+    assertThat(undo())
+        .filteredOn(line -> line.startsWith("PROBLEM"))
+        .containsExactly("PROBLEM " + EVE + ": left mail: mail ann@h is taken");
+    assertThat(east.values(ANN, "mail")).containsExactly("ann@h");
+
+    as(admin, mail(EVE, "eve"));
+    assertThat(undo()).noneMatch(line -> line.startsWith("PROBLEM"));
+  }
+
+  @Test
+  void aNameThatWasLostToTheJobsAddAcrossACutComesBack() throws LDAPException {
+    as(job, rename(BOB, "uid=wrong", null));
+    exchange();
+    try (Security far = new Security(west.directory, west.writer, west.core, SiteHelp.NONE, null)) {
+      Caller there = far.bind(JOB, "pw".getBytes(UTF_8), "127.0.0.1").join().caller();
+      passOnBoth(1000);
+      assertThat(far.write(there, west.parse(person(BOB)), WriteOptions.NONE).join().saved())
+          .isTrue();
+    }
+    long bob = east.entry("uid=wrong," + ICU).id();
+    undo();
+    exchange();
+    assertThat(east.directory.get(bob).conflicted()).isTrue();
+
+    assertThat(undo()).allMatch(line -> line.startsWith("UNDONE"));
+
+    assertThat(east.entry(BOB).id()).isEqualTo(bob);
+    assertThat(east.values(BOB, "uid")).containsExactly("bob");
+  }
+
+  @Test
+  void aLongChainOfNumbersTakesFewChanges() {
+    int accounts = 1100;
+    IntFunction<String> account = number -> "uid=u" + number + ",o=h";
+    for (int at = 0; at < accounts; at++) {
+      as(admin, person(account.apply(at)), unix(account.apply(at), 7001 + at));
+    }
+    begin();
+    for (int at = 0; at < accounts; at++) {
+      as(job, modify(account.apply(at), "replace: uidNumber|uidNumber: " + (7000 + at)));
+    }
+    int changes = east.core.journal().size();
+
+    assertThat(undo()).hasSize(accounts).allMatch(line -> line.startsWith("UNDONE"));
+
+    assertThat(east.core.journal()).hasSize(changes + 3);
+    assertThat(east.values(account.apply(0), "uidNumber")).containsExactly("7001");
   }
 
   private static String mail(String dn, String name) {

@@ -167,7 +167,18 @@ public final class WriteAccess implements WriteGuard {
 
   @Override
   public Set<AttributeType> uniqueTypes() {
-    return update.dn().isWithin(directory.base()) ? configuration.uniqueTypes() : Set.of();
+    // Each entry of a joint write has a guard of its own.
+    boolean isJoint = update instanceof ParsedWrite.Joint || update instanceof ParsedWrite.Renumber;
+    return update.dn().isWithin(directory.base()) && !isJoint
+        ? configuration.uniqueTypes()
+        : Set.of();
+  }
+
+  @Override
+  public WriteGuard forPart(ParsedWrite part) throws Refusal {
+    WriteAccess access = new WriteAccess(part, reading, directory, configuration, callers, clock);
+    access.copies = copies;
+    return access;
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.write.request.JointPart;
 import dev.ratchet.write.request.Mod;
 import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.WriteOptions;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** How the audit log describes a write. */
 public final class AuditText {
@@ -27,6 +29,10 @@ public final class AuditText {
       case ParsedWrite.Rename _ -> "rename";
       case ParsedWrite.Undelete _ -> "undelete";
       case ParsedWrite.Renumber _ -> "renumber";
+      case ParsedWrite.Joint joint ->
+          joint.parts().size() == 1
+              ? operation(joint.parts().getFirst().asWrite(), options)
+              : "exchange";
       default -> "modify";
     };
   }
@@ -44,8 +50,26 @@ public final class AuditText {
       return moves.stream()
           .map(move -> " <" + move.dn() + ">")
           .collect(Collectors.joining("", attr.name(), ""));
+    } else if (update instanceof ParsedWrite.Joint(List<JointPart> parts)) {
+      return parts.size() == 1
+          ? detail(parts.getFirst())
+          : parts.stream()
+              .map(part ->
+                  "%s <%s> %s"
+                      .formatted(
+                          operation(part.asWrite(), WriteOptions.NONE), part.dn(), detail(part))
+                      .strip())
+              .collect(Collectors.joining("; "));
     }
     return detail(update.mods(), update instanceof ParsedWrite.Modify);
+  }
+
+  private static String detail(JointPart part) {
+    String name =
+        part.fate() == JointPart.Fate.STAYS && part.name() != null ? detail(part.asWrite()) : "";
+    return Stream.of(name, detail(part.mods(), true))
+        .filter(text -> !text.isEmpty())
+        .collect(Collectors.joining("; "));
   }
 
   /** For an update that is logged under the name of the command that made it. */

@@ -12,6 +12,7 @@ import dev.ratchet.write.request.WriteOptions;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** How much a write needs the owner. */
 public enum OwnerNeed {
@@ -62,6 +63,11 @@ public enum OwnerNeed {
     return switch (update) {
       case ParsedWrite.Undelete _ -> !unique.isEmpty();
       case ParsedWrite.Renumber renumber -> unique.contains(renumber.attr().type());
+      case ParsedWrite.Joint joint ->
+          joint.parts().stream()
+              .flatMap(
+                  part -> Stream.of(part.asWrite(), new ParsedWrite.Modify(part.dn(), part.mods())))
+              .anyMatch(part -> claimsUniqueValue(part, unique, schema));
       case ParsedWrite.Rename rename ->
           rename.newDn().rdn().avas().stream()
               .map(ava -> schema.attr(ava.type().name()).type())

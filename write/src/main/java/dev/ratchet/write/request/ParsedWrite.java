@@ -73,7 +73,23 @@ public sealed interface ParsedWrite {
     }
   }
 
-  /** Gives entries new values of uidNumber or of gidNumber at once. No LDAP request asks for it. */
+  /**
+   * One change of several entries, of which only the result is checked. No LDAP request asks for
+   * it.
+   */
+  record Joint(List<JointPart> parts) implements ParsedWrite {
+    @Override
+    public Dn dn() {
+      return parts.getFirst().dn();
+    }
+
+    @Override
+    public boolean deletes() {
+      return parts.stream().anyMatch(part -> part.fate() == JointPart.Fate.GOES);
+    }
+  }
+
+  /** A joint write of only uidNumber or gidNumber, which an owner of format 5 can read too. */
   record Renumber(Attr attr, List<Move> moves) implements ParsedWrite {
     /** An entry's new number. It goes by the key, and the name is for people. */
     public record Move(long id, Dn dn, byte[] to) {}
@@ -81,6 +97,15 @@ public sealed interface ParsedWrite {
     @Override
     public Dn dn() {
       return moves.getFirst().dn();
+    }
+
+    public Joint asJoint() {
+      return new Joint(
+          moves.stream()
+              .map(move ->
+                  JointPart.editing(
+                      move.id, move.dn, List.of(new Mod(Mod.Kind.REPLACE, attr, List.of(move.to)))))
+              .toList());
     }
   }
 

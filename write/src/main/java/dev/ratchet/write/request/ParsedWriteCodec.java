@@ -4,6 +4,7 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.change.Name;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -16,7 +17,13 @@ final class ParsedWriteCodec {
   private static final int DELETE = 2;
   private static final int RENAME = 3;
   private static final int UNDELETE = 4;
+
   private static final int RENUMBER = 5;
+
+  /** It needs format 6. */
+  private static final int JOINT = 6;
+
+  private static final List<JointPart.Fate> FATES = List.of(JointPart.Fate.values());
 
   private ParsedWriteCodec() {}
 
@@ -51,6 +58,8 @@ final class ParsedWriteCodec {
               .list(
                   renumber.moves(),
                   (move, to) -> to.fixed64(move.id()).text(move.dn().toString()).bytes(move.to()));
+      case ParsedWrite.Joint joint ->
+          out.unsignedByte(JOINT).list(joint.parts(), ParsedWriteCodec::writePart);
     };
   }
 
@@ -78,8 +87,32 @@ final class ParsedWriteCodec {
               schema.attr(in.text()),
               in.list(move ->
                   new ParsedWrite.Renumber.Move(move.fixed64(), Dn.of(move.text()), move.bytes())));
+      case JOINT -> new ParsedWrite.Joint(in.list(part -> readPart(part, schema)));
       default -> throw new IllegalArgumentException("a server passed on an unknown kind of write");
     };
+  }
+
+  private static void writePart(JointPart part, ByteWriter out) {
+    out.fixed64(part.id())
+        .varLong(FATES.indexOf(part.fate()))
+        .text(part.dn().toString())
+        .text(part.newDn().toString())
+        .flag(part.name() != null);
+    if (part.name() instanceof Name name) {
+      name.write(out);
+    }
+    out.list(part.mods(), ParsedWriteCodec::writeMod).fixed64(part.found());
+  }
+
+  private static JointPart readPart(ByteReader in, Schema schema) {
+    return new JointPart(
+        in.fixed64(),
+        FATES.get(in.varInt()),
+        Dn.of(in.text()),
+        Dn.of(in.text()),
+        in.flag() ? Name.read(in) : null,
+        readMods(in, schema),
+        in.fixed64());
   }
 
   private static void writeMod(Mod mod, ByteWriter out) {

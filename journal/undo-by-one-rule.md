@@ -1,0 +1,34 @@
+# Undo by one rule
+
+## The problem
+
+The [first undo](history-and-undo.md) replayed an entry's history without the author, and guessed what each later edit had meant. It bred 44 bug notes. A dozen stayed open in which it exited 0 with a wrong value or an empty group, and its last fixes had caused three of those.
+
+We wrote the check first. `UndoModelTest` plays random histories of three authors, and sends only the requests that are not void to a second directory. After exit 0 the two must be equal, and after exit 1 they may differ only in what was listed. With a whole history, a list is allowed only if no directory could hold the second one's entries. The old code failed 88 of 140 histories. Some of those only differ where the new rule does, as in the name of an added entry that stays.
+
+## The rule
+
+1. **An undo marks changes as void.** The mark is an empty modify of `cn=config`, whose event has the author and the span. The span ends at the mark, so the author's later work counts. A mark inside a later span does not count, which is all that undoing an undo does. An undo's own writes are always void.
+2. **Each cell gets what its last change that is not void left,** or else what its first change found. A cell is one value in all its spellings, a name, or an entry's existence.
+3. **A void add counts if a change that counts edits or names the entry.** So does what that add names. One pass over the history finds such uses. After its deletes the undo makes that pass again, and undeletes what was named meanwhile.
+4. **Steps that wait for each other are one change,** of which the server checks only the result.
+5. **What the history cannot settle is left and listed.**
+
+Four readings of a request remain, each fixed by what the request did. A modify that swaps the author's only value is a replace. A rename that deletes its old name's values deletes those of the name that it would have found. What a server does by itself does not overrule the undo. A reset does not lift a permanent lock.
+
+## What the history had to learn
+
+Under format 6 an event also has the values that its change only wrote again, and the stamp by which an edit merges if that is not the change's. Without the first, nobody can tell who had the last word on a member. Without the second, a lock that beat a later unlock looks like an unlock that the author had not seen. For older events the undo lists exactly those two cases. It knows an older undo by its writes, which have always carried their span.
+
+## What else we weighed
+
+| Option | Finding |
+|---|---|
+| Marks only in the undo's writes | An undo that has nothing to write leaves no trace. If two jobs overwrote one value and the older is undone first, the second undo then puts back the older job's value. |
+| One change for all entries that depend on each other | A job that deletes a unit of 100,000 people and imports them again would be one change, which is too large. So only true rings are groups, and all else goes in waves. |
+| A wave for each step of a chain | A column that is shifted by one row is a chain as long as the file. Chains go 1,024 steps to a change. |
+| A group on the condition that none of its entries has changed | With others editing, a group of thousands would never find them all at rest. The condition covers only each entry's name and the attributes that the change writes. |
+| Always ordering by the edits' own stamps | A member's edit can have a version far below that of a replace which kept it. They are used only once some change has found other values than the one before it left, and never for members. |
+| A removal from a group as a use | Whoever cleans up by hand would keep the job's entries alive. So would a delete of a child, if a deleted entry's add kept its parent. Neither counts. |
+
+`recover` makes the same change for swapped values and for an undelete with other values, and orders them with the same search for rings. It keeps its own planner, which also chooses among places and adds entries again.

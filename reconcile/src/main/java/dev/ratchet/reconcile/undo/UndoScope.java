@@ -1,0 +1,167 @@
+package dev.ratchet.reconcile.undo;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.history.Event;
+import dev.ratchet.history.EventText;
+import dev.ratchet.history.History;
+import dev.ratchet.history.Query;
+import dev.ratchet.history.ValueChange;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.Ids;
+import dev.ratchet.write.Claim;
+import dev.ratchet.write.PosixNumber;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Finds the entries and the changes that one undo bears on. It leaves all others as they are. */
+final class UndoScope {
+  private static final int EVENTS_A_REPORT = 4096;
+
+  final VoidChanges voids;
+  final EntryUses uses;
+
+  /** What it has found that no entry's line can say. */
+  final Set<String> problems = new LinkedHashSet<>();
+
+  /** The earliest time that it bears on. */
+  final long sinceMillis;
+
+  private final Directory directory;
+  private final Set<AttributeType> unique;
+  private final List<UndoSpan> spans;
+  private final Ids entries = new Ids();
+  private final Ids bearingOnOthers = new Ids();
+
+  /** The entries that it may delete or undelete. */
+  private final Set<Long> lives = new HashSet<>();
+
+  private boolean changesMarks;
+
+  UndoScope(
+      UndoSpan undone,
+      History history,
+      Directory directory,
+      Set<AttributeType> unique,
+      Consumer<String> progress) {
+    this.directory = directory;
+    this.unique = unique;
+    VoidChanges earlier = VoidChanges.read(history);
+    voids = earlier.after(undone);
+    spans = voids.reachedFrom(undone);
+    sinceMillis = spans.stream().mapToLong(UndoSpan::sinceMillis).min().orElseThrow();
+    uses = new EntryUses(directory, history, voids, sinceMillis);
+    List<UndoSpan> others = voids.inForce().stream().filter(span -> !spans.contains(span)).toList();
+    others.forEach(span -> history.forEach(span.query(), uses::noteVoid));
+    for (UndoSpan span : spans) {
+      var _ =
+          history.forEach(
+              span.query(),
+              event -> {
+                boolean isNew = event.kind() == Event.Kind.UNDO || !UndoSpan.isOfUndo(event);
+                changesMarks |= isNew && undone.covers(event) && !earlier.covers(event);
+                take(event, !others.isEmpty());
+                if (entries.size() % EVENTS_A_REPORT == 0) {
+                  progress.accept("Found %,d changes".formatted(entries.size()));
+                }
+              });
+    }
+    if (!lives.isEmpty()) {
+      others.forEach(span -> history.forEach(span.query(), this::takeIfConcerned));
+    }
+    // A later gap may hide a change that decides, or the mark of another undo.
+    history
+        .page(new Query(EntryId.CONFIG, null, sinceMillis, Long.MAX_VALUE, ""))
+        .gaps()
+        .forEach(gap -> problems.add(gap.sentence()));
+  }
+
+  private void take(Event event, boolean followsUses) {
+    if (event.kind() == Event.Kind.UNDO) {
+      return;
+    } else if (UndoSpan.isOfUndo(event) && voids.markInForce(event) instanceof Event mark) {
+      problems.add(
+          "An undo can be taken back only whole. This one still counts: the undo "
+              + EntryEdits.byWhom(mark.author(), mark.stamp(), new EventText(directory))
+              + ".");
+    }
+    note(event);
+    if (voids.test(event)) {
+      uses.noteVoid(event);
+    }
+    if (Life.isOf(event)) {
+      lives.add(event.entry());
+    }
+    if (followsUses) {
+      // It may have been the only reason for an earlier undo to keep an entry.
+      uses.reachedFrom(
+          event,
+          id -> {
+            entries.add(id);
+            bearingOnOthers.add(id);
+            lives.add(id);
+          });
+    }
+  }
+
+  private void takeIfConcerned(Event event) {
+    if (event.kind() != Event.Kind.UNDO && concerns(event, true)) {
+      note(event);
+    }
+  }
+
+  private void note(Event event) {
+    entries.add(event.entry());
+    if (event.kind() != Event.Kind.MODIFY
+        || event.values().stream().anyMatch(this::bearsOnOthers)) {
+      bearingOnOthers.add(event.entry());
+    }
+  }
+
+  private boolean bearsOnOthers(ValueChange change) {
+    AttributeType type = directory.schema().attr(change.attribute()).type();
+    return Claim.mayRestOn(type, unique)
+        || (type.equals(Types.OBJECT_CLASS)
+            && Stream.of(PosixNumber.values())
+                .anyMatch(number ->
+                    number.appliesTo(change.before(), directory.schema())
+                        || number.appliesTo(change.after(), directory.schema())));
+  }
+
+  /** An earlier undo could not write an entry that was deleted, nor a value that names one. */
+  boolean concerns(Event event, boolean isVoid) {
+    return spans.stream().anyMatch(span -> span.covers(event))
+        || (isVoid
+            && !lives.isEmpty()
+            && (lives.contains(event.entry())
+                || uses.mentionedBy(event).anyMatch(lives::contains)));
+  }
+
+  boolean decidesLifeOf(long entry) {
+    return lives.contains(entry);
+  }
+
+  /** False if earlier undos have made all of its changes void already. */
+  boolean changesMarks() {
+    return changesMarks;
+  }
+
+  long[] entries() {
+    return entries.sorted();
+  }
+
+  /** Those whose names, numbers, unique values or existence may change. */
+  long[] bearingOnOthers() {
+    return bearingOnOthers.sorted();
+  }
+
+  /** Whether any of its entries stays or goes by what others have done with it. */
+  boolean dependsOnUses() {
+    return lives.stream().anyMatch(uses::hasVoidBirth);
+  }
+}

@@ -1,0 +1,55 @@
+package dev.ratchet.reconcile.undo;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A saved request of a random history. Entries go by their IDs in the first directory. */
+sealed interface Request {
+  long entry();
+
+  /** The other entries that it gives as values or as a parent. */
+  default List<Long> names() {
+    return List.of();
+  }
+
+  record Add(long entry, long parent, String rdn, List<Edit> values) implements Request {
+    @Override
+    public List<Long> names() {
+      return Stream.concat(Stream.of(parent), values.stream().flatMap(v -> v.names().stream()))
+          .toList();
+    }
+  }
+
+  record Delete(long entry) implements Request {}
+
+  record Undelete(long entry) implements Request {}
+
+  /** {@code dropped} is the old RDN if the request deleted that, and otherwise empty. */
+  record Rename(long entry, long parent, String rdn, String dropped) implements Request {
+    @Override
+    public List<Long> names() {
+      return List.of(parent);
+    }
+  }
+
+  /**
+   * One modification.
+   *
+   * @param values for an attribute that names entries, their IDs
+   * @param hidden the deleted members that a replace could not see, and so has left
+   */
+  record Edit(long entry, String kind, String attribute, List<String> values, Set<Long> hidden)
+      implements Request {
+    static boolean namesEntries(String attribute) {
+      return attribute.equals("member") || attribute.equals("manager");
+    }
+
+    @Override
+    public List<Long> names() {
+      return namesEntries(attribute) && !kind.equals("delete")
+          ? values.stream().map(Long::valueOf).toList()
+          : List.of();
+    }
+  }
+}
