@@ -44,7 +44,9 @@ final class FetchPace {
     long millis = self.now() - periodAt;
     if (millis >= Lag.PERIOD_MILLIS) {
       slow = Lag.isFarBelow(intake.bytes() - periodBytes, USUAL_BYTES_A_MILLI * millis);
-      lag.endPeriod(slow && (2 * ownMillis > millis || peers.fitness().losesPackets()));
+      // The links of a server that serves are judged in any case, and against its mates'.
+      boolean lossy = !self.isServing() && peers.fitness().losesPackets();
+      lag.endPeriod(slow && (2 * ownMillis > millis || lossy));
       periodAt = self.now();
       periodBytes = intake.bytes();
       ownMillis = 0;

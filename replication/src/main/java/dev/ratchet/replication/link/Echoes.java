@@ -124,7 +124,7 @@ final class Echoes {
 
   private boolean endsWanLink() {
     for (Peer peer : peers.active()) {
-      if (!peer.isLocal() && peer.isInTree() && !peer.isMyParent()) {
+      if (!peer.isLocal() && peer.isMyChild()) {
         return true;
       }
     }
@@ -134,9 +134,8 @@ final class Echoes {
   /** Returns whether most members have fallen silent. */
   private boolean watch() {
     int members = lists.members().size();
-    if (members < Tempo.SMALL_SITE) {
-      return false;
-    }
+    int own = lists.members().contains(self.address()) ? 1 : 0;
+    if (members - own < 2) { return false; }
     List<Peer> linked = linkedMembers();
     boolean doubts =
         linked.stream().anyMatch(peer -> silenceOf(peer) > 0 && silenceOf(peer) < overdueMillis());
@@ -146,7 +145,7 @@ final class Echoes {
         .limit(doubts ? members : WATCHED)
         .forEach(this::ask);
     long heard = linked.stream().filter(peer -> silenceOf(peer) < overdueMillis()).count();
-    return 2 * (heard + (lists.members().contains(self.address()) ? 1 : 0)) < members;
+    return 2 * (heard + own) < members;
   }
 
   /** For how long it has owed an echo and sent nothing else either. */

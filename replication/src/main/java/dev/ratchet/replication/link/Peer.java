@@ -291,6 +291,9 @@ public final class Peer {
     return theirRole == TreeRole.PARENT;
   }
 
+  /** With a detour, each end of a link may be the other's parent. */
+  boolean isMyChild() { return myRole == TreeRole.PARENT; }
+
   public boolean isInTree() {
     return myRole == TreeRole.PARENT || theirRole == TreeRole.PARENT;
   }

@@ -45,8 +45,8 @@ final class TurnPace {
     Echoes.Period network = echoes.endPeriod();
     long lost = Math.min(millis, Math.max(stalledMillis, network.lateMillis()));
     percent = self.isServing() ? (int) (100 * lost / millis) : 0;
-    losesPackets = 100 * network.lateMillis() > HARMLESS_PERCENT * millis;
     boolean byNetwork = Lag.isFarBelow(stalledMillis, network.lateMillis());
+    losesPackets = byNetwork && 100 * network.lateMillis() > HARMLESS_PERCENT * millis;
     blamesNetwork = lag.lags() ? blamesNetwork : byNetwork;
     // A server that hears nobody may as well be cut off, which says nothing of its pace.
     if (!byNetwork || network.heardAny()) {

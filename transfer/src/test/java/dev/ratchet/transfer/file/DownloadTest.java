@@ -1,5 +1,8 @@
 package dev.ratchet.transfer.file;
 
+import static org.awaitility.Awaitility.await;
+import java.util.concurrent.FutureTask;
+import dev.ratchet.replication.port.Intake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +40,32 @@ class DownloadTest implements Download.Recipient {
     assertThat(arrived).containsExactly("first", "second");
   }
 
+  @Test
+  void itTellsAWaitForItsSourceFromAWaitForItsDisk(@TempDir Path place) throws Exception {
+    GrowingFile upstream = GrowingFile.expected("file", Files.writeString(place.resolve("source"), "ab"), 2);
+    upstream.setGrowing(true);
+    upstream.setWritten(1);
+    try (Loopback loopback = new Loopback()) {
+      loopback.network.serveLayers(new Upload(_ -> Optional.of(upstream), (_, _) -> {}));
+      Download download =
+          new Download(List.of(GrowingFile.expected("file", place.resolve("file"), 2)), false, Loopback.PLENTY, this);
+      FutureTask<Boolean> fetch =
+          new FutureTask<>(() -> {
+            download.use(loopback.network.openForLayers(loopback.address));
+            return true;
+          });
+      Thread.ofPlatform().daemon().start(fetch);
+
+      await().until(download::intake, new Intake(1, true)::equals);
+      upstream.setWritten(2);
+      await().until(download::intake, new Intake(2, false)::equals);
+      assertThat(fetch).isNotDone();
+
+      arrived.add("the sync may end");
+      assertThat(fetch.get()).isTrue();
+    }
+  }
+
   @Override
   public FileLink.Sink checkOf(GrowingFile file) {
     if (file.name.equals("failing")) {
@@ -46,7 +75,7 @@ class DownloadTest implements Download.Recipient {
     return _ -> {};
   }
 
-  /** The first sync lasts until the download has failed and waits for it. */
+  /** The first sync lasts until the download has failed and waits for it, or a test ends it. */
   @Override
   public void synced(GrowingFile file, long bytes) {
     while (arrived.isEmpty() && (failed == null || failed.getState() == Thread.State.RUNNABLE)) {

@@ -149,6 +149,23 @@ class SickRolesTest {
     cluster.settle();
   }
 
+  /** Each cut lasts long enough for the site to drop it from its members. */
+  @Test
+  void theEndOfAWanLinkMayLoseItsMatesAgainAndAgain() {
+    found(6, 2, 200);
+    Machine end = wanEndIn("site0");
+    busy.spare(end);
+    for (int seconds : List.of(6, 1, 2, 6, 3)) {
+      for (Machine mate : busy.site("site0")) {
+        cluster.world.wires.cut(end, mate);
+        cluster.world.wires.cut(mate, end);
+      }
+      assertThat(measure(4 * SECOND).saveMillis(1)).isLessThan(200 + 2 * 40);
+      cluster.heal();
+      busy.load(seconds * SECOND);
+    }
+  }
+
   private void found(int servers, int sites, int writesPerSecond) {
     busy = new BusyCluster(new BusyCluster.Shape(servers, sites, 40, writesPerSecond, 1), 0);
     cluster = busy.cluster;
