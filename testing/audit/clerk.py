@@ -21,6 +21,16 @@ def _number(_: str, entry: Entry) -> dict[str, Any]:
     return {"number": int(entry[COUNT][0])}
 
 
+def _take(client: Client, how: str, changes: list[Any], controls: list[Any]) -> Op:
+    controls = [*controls, PostReadControl(True, [COUNT])]
+    send: Send = lambda link, _: link.modify_ext(COUNTER, changes, controls)
+    return client.start("take", people.COUNTER, how, COUNTER, send, single(_number))()
+
+
+def increment(client: Client) -> Op:
+    return _take(client, "increment", [(ldap.MOD_INCREMENT, COUNT, b"1")], [])
+
+
 class Clerk(Actor):
     def __init__(self, client: Client, urls: Urls, seed: int, host: Host) -> None:
         super().__init__(client, urls, f"{client.name} {seed}", 0.04)
@@ -32,7 +42,7 @@ class Clerk(Actor):
             self.last = self.random.choice(steps)()
 
     def _increment(self) -> Op:
-        return self._take("increment", [(ldap.MOD_INCREMENT, COUNT, b"1")], [])
+        return increment(self.client)
 
     def _swap(self) -> Op:
         """Reads the counter, and moves it on if it still has that value."""
@@ -44,15 +54,11 @@ class Clerk(Actor):
         old, new = (b"%d" % (read.seen["number"] + step) for step in (0, 1))
         if self.random.random() < 0.5:
             changes = [(ldap.MOD_DELETE, COUNT, old), (ldap.MOD_ADD, COUNT, new)]
-            return self._take("delete-and-add", changes, [])
+            return _take(self.client, "delete-and-add", changes, [])
         still = AssertionControl(True, f"({COUNT}={old.decode()})")
-        return self._take("assertion", [(ldap.MOD_REPLACE, COUNT, new)], [still])
-
-    def _take(self, how: str, changes: list[Any], controls: list[Any]) -> Op:
-        controls = [*controls, PostReadControl(True, [COUNT])]
-        send: Send = lambda link, _: link.modify_ext(COUNTER, changes, controls)
-        key = people.COUNTER
-        return self.client.start("take", key, how, COUNTER, send, single(_number))()
+        return _take(
+            self.client, "assertion", [(ldap.MOD_REPLACE, COUNT, new)], [still]
+        )
 
     def _sign_in(self) -> Op:
         uid = self.random.choice(list(people.ENDS))

@@ -8,6 +8,7 @@ from contextlib import ExitStack
 import oneway
 import population as people
 import power
+import sickness
 from backlogs import Backlogs
 from client import Client
 from clocks import Clocks
@@ -25,7 +26,7 @@ RESERVE = 64 * MIB  # The default of min-free-space.
 
 
 class Faults(
-    Backlogs, Clocks, Damage, oneway.OneWay, power.Power, SiteLosses, Sites, Undo
+    Backlogs, Clocks, Damage, power.Power, sickness.Sickness, SiteLosses, Sites, Undo
 ):
     undetected_done = False
 
@@ -407,4 +408,10 @@ if oneway.POSSIBLE:
     LATER["one-way-cuts"] = Faults.one_way_cuts
 if power.POSSIBLE:
     LATER["power-cuts"] = Faults.power_cuts
+LATER["starved-servers"] = Faults.starved_servers
+if oneway.POSSIBLE:
+    LATER["lossy-servers"] = Faults.lossy_servers
+if sickness.CAN_HANG:
+    LATER["hung-disks"] = Faults.hung_disks
+    LATER["hung-fetches"] = Faults.hung_fetches
 ALL |= LATER

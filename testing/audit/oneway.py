@@ -17,7 +17,7 @@ MARK = f"""table ip audit {{
 }}"""
 
 
-def _nft(script: str) -> None:
+def nft(script: str) -> None:
     subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
 
@@ -27,7 +27,7 @@ class OneWay(Moves):
         site, others = self.site_and_rest()
         side = site if others and self.random.random() < 0.5 else [self.pick()]
         rest = [server for server in self.host.urls if server not in side]
-        _nft(MARK)
+        nft(MARK)
         wrapper = ["setpriv", f"--regid={GROUP}", "--keep-groups"]
         self.host.restart_under(wrapper, *side)
         ours, theirs = self._peer_ports(side), self._peer_ports(rest)
@@ -43,7 +43,7 @@ class OneWay(Moves):
             self.settler.barrier()
             with self._dropping(packets, side):
                 self.wait(3, 9)
-        _nft("delete table ip audit")
+        nft("delete table ip audit")
 
     def _peer_ports(self, servers: list[str]) -> str:
         ports = (str(self.host.port(server) + PEER_PORT_OFFSET) for server in servers)
@@ -53,7 +53,7 @@ class OneWay(Moves):
     def _dropping(self, packets: list[str], side: list[str]) -> Iterator[None]:
         self.host.note_network(self.host.recorder.now(), [side])
         with self.host.event("one-way", ",".join(side), "; ".join(packets)):
-            _nft("\n".join(f"add rule ip audit in {rule} drop" for rule in packets))
+            nft("\n".join(f"add rule ip audit in {rule} drop" for rule in packets))
             yield
-        _nft("flush chain ip audit in")
+        nft("flush chain ip audit in")
         self.host.note_network(self.host.recorder.now(), [])

@@ -117,13 +117,15 @@ class Settler:
                 self.mark(client)
         client.close()
 
-    def barrier(self) -> None:
+    def barrier(self, *but: str) -> None:
         """Saves a marker on each server, then waits until all show all of them.
 
         Changes arrive in causal order, so a marker brings along all that its server
-        had shown. After this, a further loss does not overlap an earlier one.
+        had shown. After this, a further loss does not overlap an earlier one,
+        unless servers were left out.
         """
         start = self.recorder.now()
+        servers = [server for server in self._host.urls if server not in but]
         markers: set[str] = set()
 
         def mark(client: Client) -> bool:
@@ -140,8 +142,9 @@ class Settler:
         for what, done in (("save a write", mark), ("show the others' writes", shows)):
             with ThreadPoolExecutor(len(self._host.urls)) as pool:
                 wait = lambda server: self.until(server, what, done, start)
-                list(pool.map(wait, self._host.urls))
-        self._host.note("barrier", "", start)
+                list(pool.map(wait, servers))
+        if not but:
+            self._host.note("barrier", "", start)
 
     def final_replicas(self) -> None:
         """With no writes at all, reads every server until they agree twice running."""

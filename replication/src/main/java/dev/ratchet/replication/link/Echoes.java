@@ -135,7 +135,9 @@ final class Echoes {
   private boolean watch() {
     int members = lists.members().size();
     int own = lists.members().contains(self.address()) ? 1 : 0;
-    if (members - own < 2) { return false; }
+    if (members - own < 2) {
+      return false;
+    }
     List<Peer> linked = linkedMembers();
     boolean doubts =
         linked.stream().anyMatch(peer -> silenceOf(peer) > 0 && silenceOf(peer) < overdueMillis());

@@ -292,7 +292,9 @@ public final class Peer {
   }
 
   /** With a detour, each end of a link may be the other's parent. */
-  boolean isMyChild() { return myRole == TreeRole.PARENT; }
+  boolean isMyChild() {
+    return myRole == TreeRole.PARENT;
+  }
 
   public boolean isInTree() {
     return myRole == TreeRole.PARENT || theirRole == TreeRole.PARENT;

@@ -1,18 +1,18 @@
 package dev.ratchet.transfer.file;
 
-import static org.awaitility.Awaitility.await;
-import java.util.concurrent.FutureTask;
-import dev.ratchet.replication.port.Intake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.ratchet.peer.FileLink;
+import dev.ratchet.replication.port.Intake;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,13 +42,18 @@ class DownloadTest implements Download.Recipient {
 
   @Test
   void itTellsAWaitForItsSourceFromAWaitForItsDisk(@TempDir Path place) throws Exception {
-    GrowingFile upstream = GrowingFile.expected("file", Files.writeString(place.resolve("source"), "ab"), 2);
+    GrowingFile upstream =
+        GrowingFile.expected("file", Files.writeString(place.resolve("source"), "ab"), 2);
     upstream.setGrowing(true);
     upstream.setWritten(1);
     try (Loopback loopback = new Loopback()) {
       loopback.network.serveLayers(new Upload(_ -> Optional.of(upstream), (_, _) -> {}));
       Download download =
-          new Download(List.of(GrowingFile.expected("file", place.resolve("file"), 2)), false, Loopback.PLENTY, this);
+          new Download(
+              List.of(GrowingFile.expected("file", place.resolve("file"), 2)),
+              false,
+              Loopback.PLENTY,
+              this);
       FutureTask<Boolean> fetch =
           new FutureTask<>(() -> {
             download.use(loopback.network.openForLayers(loopback.address));

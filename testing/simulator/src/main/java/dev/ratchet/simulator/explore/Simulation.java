@@ -146,6 +146,10 @@ public final class Simulation {
         images.run();
         cluster.settle();
       }
+      if (servers <= 7 && random.nextInt(8) == 0) {
+        new Sickness(cluster).run();
+        cluster.settle();
+      }
     } catch (Violation e) {
       violation = e;
       cluster.world.tell("", e);
