@@ -19,6 +19,7 @@ import dev.ratchet.write.request.WriteOptions;
 import dev.ratchet.write.request.WriteResult;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -123,9 +124,10 @@ public final class Writer implements AutoCloseable {
     } else {
       startAside(job);
     }
-    if (update instanceof ParsedWrite.Undelete undelete) {
-      return job.result().whenComplete((_, _) -> chores.undeleted(undelete.id()));
-    }
+    List<Long> returning = update.returning();
+if (!returning.isEmpty()) {
+return job.result().whenComplete((_, _) -> returning.forEach(chores::undeleted));
+}
     return options.treeDelete() ? chores.treeDeletes.afterSteps(job) : job.result();
   }
 

@@ -30,7 +30,10 @@ public sealed interface ParsedWrite {
     return List.of();
   }
 
-  default boolean deletes() {
+  /** The IDs of the entries that it undeletes. */
+default List<Long> returning() { return this instanceof Undelete undelete ? List.of(undelete.id()) : List.of(); }
+
+default boolean deletes() {
     return this instanceof Delete;
   }
 
@@ -84,7 +87,10 @@ public sealed interface ParsedWrite {
     }
 
     @Override
-    public boolean deletes() {
+public List<Long> returning() { return parts.stream().filter(part -> part.fate() == JointPart.Fate.RETURNS).map(JointPart::id).toList(); }
+
+@Override
+public boolean deletes() {
       return parts.stream().anyMatch(part -> part.fate() == JointPart.Fate.GOES);
     }
   }
