@@ -51,8 +51,8 @@ record HistoryRoutes(ServedDirectory served) {
   private static Query query(AdminRequest request, EventText text) {
     String entry = request.text("entry");
     String by = request.text("by");
-    if (entry.isEmpty() && by.isEmpty()) {
-      throw HttpRefusal.badRequest("name an entry, or an author with --by");
+    if (entry.isEmpty() && by.isEmpty() && request.text("since").isEmpty()) {
+      throw HttpRefusal.badRequest("name an entry, an author with --by, or a time with --since");
     }
     long since = EventText.millis(request.text("since"), 0);
     long until = EventText.millis(request.text("until"), Long.MAX_VALUE);

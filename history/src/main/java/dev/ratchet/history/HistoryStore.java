@@ -158,7 +158,7 @@ public final class HistoryStore implements AutoCloseable {
   public Page page(Query query) {
     // The gaps are read first, since one may be filled meanwhile.
     List<Gap> known = gaps(query);
-    return new PageReader(files, query).read(recent(query.entry()), periods, known);
+    return new PageReader(files, query).read(recent(query), periods, known);
   }
 
   /** See {@link History#scan}. */
@@ -175,9 +175,9 @@ public final class HistoryStore implements AutoCloseable {
     }
   }
 
-  private synchronized List<Posting> recent(long entry) {
+  private synchronized List<Posting> recent(Query query) {
     requireSound();
-    return recent.of(entry);
+    return recent.of(query);
   }
 
   private synchronized List<Gap> gaps(Query query) {

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +50,18 @@ final class PageReader {
   }
 
   private void searchLists(NavigableSet<Integer> periods) {
-    boolean ofEntry = query.entry() != EntryId.NONE;
-    Index index = ofEntry ? Index.OF_ENTRY : Index.OF_AUTHOR;
-    long id =
-        ofEntry
-            ? RecentPostings.shard(query.entry())
-            : Objects.requireNonNull(query.author()).account();
+    if (query.entry() != EntryId.NONE) {
+      searchLists(periods, Index.OF_ENTRY, RecentPostings.shard(query.entry()));
+    } else if (query.author() instanceof AuthorFilter author) {
+      searchLists(periods, Index.OF_AUTHOR, author.account());
+    } else {
+      for (int shard = 0; shard < RecentPostings.SHARDS; shard++) {
+        searchLists(periods, Index.OF_ENTRY, shard);
+      }
+    }
+  }
+
+  private void searchLists(NavigableSet<Integer> periods, Index index, long id) {
     long end =
         index.endOfSpan(
             Math.min(query.untilMillis(), cursor == null ? LAST_MILLIS : cursor.millis()));
@@ -79,7 +84,7 @@ final class PageReader {
   }
 
   private void consider(Posting posting) {
-    if (posting.entry() == query.entry()
+    if ((query.isOfAll() || posting.entry() == query.entry())
         && posting.millis() >= query.sinceMillis()
         && posting.millis() <= query.untilMillis()
         && (cursor == null || Posting.OLDEST_FIRST.compare(posting, cursor) < 0)

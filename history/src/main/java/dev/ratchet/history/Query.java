@@ -6,7 +6,7 @@ import dev.ratchet.state.change.EntryId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks for a page of events, newest first. It needs an entry, an author, or both.
+ * Asks for a page of events, newest first. Without an entry or an author it asks for all.
  *
  * @param entry {@link EntryId#NONE} for any
  * @param untilMillis like {@code sinceMillis}, it counts as within the span
@@ -16,6 +16,10 @@ public record Query(
     long entry, @Nullable AuthorFilter author, long sinceMillis, long untilMillis, String cursor) {
   public Query after(Page page) {
     return new Query(entry, author, sinceMillis, untilMillis, page.cursor());
+  }
+
+  boolean isOfAll() {
+    return entry == EntryId.NONE && author == null;
   }
 
   /** An author's change of a group is listed once, and not again for each member. */

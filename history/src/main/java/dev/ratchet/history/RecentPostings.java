@@ -20,10 +20,11 @@ final class RecentPostings {
 
   private static final byte[] END_OF_LOG = {(byte) 0xFF};
   private static final int SHARD_BITS = 12;
+  static final int SHARDS = 1 << SHARD_BITS;
 
   private final List<List<Posting>> shards =
       Stream.<List<Posting>>generate(ArrayList::new)
-          .limit(1 << SHARD_BITS)
+          .limit(SHARDS)
           .collect(Collectors.toCollection(ArrayList::new));
   private int count;
 
@@ -44,7 +45,11 @@ final class RecentPostings {
     return (int) ((entry * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SHARD_BITS));
   }
 
-  List<Posting> of(long entry) {
+  List<Posting> of(Query query) {
+    if (query.isOfAll()) {
+      return shards.stream().flatMap(List::stream).toList();
+    }
+    long entry = query.entry();
     return shards.get(shard(entry)).stream().filter(each -> each.entry() == entry).toList();
   }
 

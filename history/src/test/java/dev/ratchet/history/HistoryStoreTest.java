@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -53,6 +54,30 @@ class HistoryStoreTest {
     whole = new HistoryStore(folder.resolve("whole"));
     behind = new HistoryStore(folder.resolve("behind"));
     record(whole, 1, 3000);
+  }
+
+  @Test
+  void pagesOfEveryonesChangesGiveEachOnceAndNewestFirst() {
+    // Enough for some postings to be in lists, and others still in memory.
+    long last = 3000 + RecentPostings.MOST + 1500;
+    LongFunction<Change> quick =
+        usn -> change(RUN, usn, START + 3000 * MINUTE + usn, "description", 1);
+    whole.record(
+        LongStream.rangeClosed(3001, last - 1500).mapToObj(quick).toList(),
+        last - 1500,
+        Schema.standard(),
+        Format.NEWEST);
+    whole.record(
+        LongStream.rangeClosed(last - 1499, last).mapToObj(quick).toList(),
+        last,
+        Schema.standard(),
+        Format.NEWEST);
+    long since = quick.apply(last - 3499).stamp().timeMillis();
+
+    assertThat(usns(whole, new Query(EntryId.NONE, null, since, Long.MAX_VALUE, "")))
+        .isEqualTo(LongStream.rangeClosed(last - 3499, last).boxed().toList().reversed());
+    assertThat(usns(whole, new Query(EntryId.NONE, null, 0, START + 1500 * MINUTE, "")))
+        .isEqualTo(LongStream.rangeClosed(1, 1500).boxed().toList().reversed());
   }
 
   @Test

@@ -139,7 +139,9 @@ final class Rivalry {
     if (update.mods().isEmpty() || update.mods().stream().anyMatch(Rivalry::namesEntries)) {
       own.add(ANY_PLACE);
     }
-    if (treeDelete || update instanceof ParsedWrite.Renumber || update instanceof ParsedWrite.Joint) {
+    if (treeDelete
+        || update instanceof ParsedWrite.Renumber
+        || update instanceof ParsedWrite.Joint) {
       own.add(ANY_ENTRY);
     }
     reliedOn.addAll(own);

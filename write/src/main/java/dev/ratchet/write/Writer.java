@@ -125,9 +125,9 @@ public final class Writer implements AutoCloseable {
       startAside(job);
     }
     List<Long> returning = update.returning();
-if (!returning.isEmpty()) {
-return job.result().whenComplete((_, _) -> returning.forEach(chores::undeleted));
-}
+    if (!returning.isEmpty()) {
+      return job.result().whenComplete((_, _) -> returning.forEach(chores::undeleted));
+    }
     return options.treeDelete() ? chores.treeDeletes.afterSteps(job) : job.result();
   }
 

@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,7 +27,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "history",
     description =
-        "List an entry's or an author's changes, newest first: when, by whom, where, and the values.")
+        "List an entry's, an author's or everyone's changes, newest first: when, by whom, where, and the values.")
 public final class HistoryCommand implements Callable<Integer> {
   static final String AUTHOR = "An account's DN, or operator:USER for whoever ran commands.";
   static final String TIME = "Such as 2027-01-06T08:30:00Z.";
@@ -47,6 +49,9 @@ public final class HistoryCommand implements Callable<Integer> {
   @Option(names = "--until", paramLabel = "TIME", description = "Default: now.")
   String until = "";
 
+  @Option(names = "--count", description = "Only count each author's changes, the busiest first.")
+  boolean counts;
+
   @Option(names = "--json", description = "Print JSON.")
   boolean json;
 
@@ -55,16 +60,17 @@ public final class HistoryCommand implements Callable<Integer> {
     OneServer.Session session = server.connect();
     HistoryPage page = fetch(session, "");
     Set<String> gaps = new LinkedHashSet<>();
-    long count = 0;
-    StringBuilder text = new StringBuilder(json ? "{\"changes\": [" : "");
+    Map<String, Long> byAuthor = new TreeMap<>();
+    StringBuilder text = new StringBuilder(json && !counts ? "{\"changes\": [" : "");
     while (true) {
       gaps.addAll(page.gaps());
       for (ShownChange change : page.changes()) {
-        text.append(
-            json
-                ? (count == 0 ? "\n" : ",\n") + new String(Json.write(change), UTF_8)
-                : describe(change));
-        count++;
+        if (!counts) {
+          text.append(
+              json ? (byAuthor.isEmpty() ? "\n" : ",\n") + jsonOf(change) : describe(change));
+        }
+        // An undo by that name takes back what a proxy did for others.
+        byAuthor.merge(change.proxy().isEmpty() ? change.author() : change.proxy(), 1L, Long::sum);
       }
       System.out.print(text);
       text.setLength(0);
@@ -75,12 +81,26 @@ public final class HistoryCommand implements Callable<Integer> {
     }
     if (json) {
       System.out.println(
-          "\n], \"gaps\": " + new String(Json.write(List.copyOf(gaps)), UTF_8) + "}");
+          (counts ? "{\"authors\": " + jsonOf(byAuthor) : "\n]")
+              + ", \"gaps\": "
+              + jsonOf(List.copyOf(gaps))
+              + "}");
     } else {
-      System.out.print(count == 0 ? "No changes.\n" : "");
+      System.out.print(byAuthor.isEmpty() ? "No changes.\n" : counts ? describe(byAuthor) : "");
       gaps.forEach(System.out::println);
     }
     return 0;
+  }
+
+  private static String jsonOf(Object value) {
+    return new String(Json.write(value), UTF_8);
+  }
+
+  private static String describe(Map<String, Long> byAuthor) {
+    return byAuthor.entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .map(each -> "%,11d  %s\n".formatted(each.getValue(), Wording.safe(each.getKey())))
+        .collect(Collectors.joining());
   }
 
   private HistoryPage fetch(OneServer.Session session, String after) throws IOException {

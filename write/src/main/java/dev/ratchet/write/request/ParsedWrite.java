@@ -31,9 +31,11 @@ public sealed interface ParsedWrite {
   }
 
   /** The IDs of the entries that it undeletes. */
-default List<Long> returning() { return this instanceof Undelete undelete ? List.of(undelete.id()) : List.of(); }
+  default List<Long> returning() {
+    return this instanceof Undelete undelete ? List.of(undelete.id()) : List.of();
+  }
 
-default boolean deletes() {
+  default boolean deletes() {
     return this instanceof Delete;
   }
 
@@ -87,10 +89,15 @@ default boolean deletes() {
     }
 
     @Override
-public List<Long> returning() { return parts.stream().filter(part -> part.fate() == JointPart.Fate.RETURNS).map(JointPart::id).toList(); }
+    public List<Long> returning() {
+      return parts.stream()
+          .filter(part -> part.fate() == JointPart.Fate.RETURNS)
+          .map(JointPart::id)
+          .toList();
+    }
 
-@Override
-public boolean deletes() {
+    @Override
+    public boolean deletes() {
       return parts.stream().anyMatch(part -> part.fate() == JointPart.Fate.GOES);
     }
   }
