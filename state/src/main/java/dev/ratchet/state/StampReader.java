@@ -9,8 +9,6 @@ import java.util.List;
 
 /** Reads what a {@link StampWriter} wrote. */
 final class StampReader {
-  private static final List<Element.Kind> KINDS = List.of(Element.Kind.values());
-
   private final byte[] record;
   private final ByteReader in;
   private final List<Stamp> seen = new ArrayList<>(4);
@@ -48,7 +46,7 @@ final class StampReader {
     for (int at = 0; at < values.size(); ) {
       int end = at + (runs ? in.varInt() : 1);
       int code = runs ? in.unsignedByte() : 0;
-      Element.Kind kind = KINDS.get(code % StampWriter.COVERED);
+      Element.Kind kind = StampWriter.KINDS.get(code % StampWriter.COVERED);
       if (code >= StampWriter.COVERED) {
         set.merge(new Element(in.bytes(), true, read(), kind).under(state.givenStamp));
         continue;

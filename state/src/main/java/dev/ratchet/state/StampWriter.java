@@ -23,6 +23,9 @@ final class StampWriter {
    */
   static final int COVERED = 16;
 
+  /** Each is stored as its place here. */
+  static final List<Element.Kind> KINDS = List.of(Element.Kind.values());
+
   private static final int MAX_REMEMBERED = 16;
 
   final ByteWriter out = new ByteWriter();
@@ -70,7 +73,7 @@ final class StampWriter {
       Element first = live.get(from);
       to = from + 1;
       if (set.isCovered(first)) {
-        out.varLong(0).unsignedByte(COVERED + first.kind().ordinal()).bytes(first.value());
+        out.varLong(0).unsignedByte(COVERED + KINDS.indexOf(first.kind())).bytes(first.value());
         write(first.stamp());
         continue;
       }
@@ -80,7 +83,7 @@ final class StampWriter {
           && !set.isCovered(live.get(to))) {
         to++;
       }
-      out.varLong(to - from).unsignedByte(first.kind().ordinal());
+      out.varLong(to - from).unsignedByte(KINDS.indexOf(first.kind()));
       write(first.stamp());
     }
   }

@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -105,14 +104,15 @@ public record ConflictList(Directory directory) {
   /** One uid gives two sign-in names, and may break a rule too. Its holders are listed once. */
   private Stream<Found> values() {
     Set<Set<Long>> listed = new HashSet<>();
-    Predicate<Found> isNews =
-        found -> listed.add(found.entries().stream().map(Entry::id).collect(Collectors.toSet()));
     return Stream.concat(
-        clashes(
+            clashes(
                 "unique",
-                ConflictReport.uniqueClashes(directory, new Configuration(directory).uniqueTypes()))
-            .peek(isNews::test),
-        clashes("sign-in", AccountName.shared(directory)).filter(isNews));
+                ConflictReport.uniqueClashes(
+                    directory, new Configuration(directory).uniqueTypes())),
+            clashes("sign-in", AccountName.shared(directory)))
+        .filter(found ->
+            listed.add(found.entries().stream().map(Entry::id).collect(Collectors.toSet()))
+                || found.conflict().kind().equals("unique"));
   }
 
   private static Stream<Found> clashes(String kind, Stream<ConflictReport.Clash> clashes) {

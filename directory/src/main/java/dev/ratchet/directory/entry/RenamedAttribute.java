@@ -49,12 +49,11 @@ final class RenamedAttribute {
       AttributeType type = attribute.attr().type();
       if (Catalog.hasOwnAliases(type) && entry.schema().hadOtherFirstName(type)) {
         List<byte[]> values = attribute.values();
-        if (!removeEnded(values, attribute.attr(), entry)) {
-          continue;
-        } else if (values.isEmpty()) {
+        if (removeEnded(values, attribute.attr(), entry)) {
           attributes.remove(at);
-        } else {
-          attributes.set(at, Attribute.of(attribute.attr(), values));
+          if (!values.isEmpty()) {
+            attributes.add(at, Attribute.of(attribute.attr(), values));
+          }
         }
       }
     }
