@@ -1,5 +1,7 @@
 # The versions of a conditional write's members, names and secrets
 
+[One order of writes](one-order-of-writes.md) has replaced this rule.
+
 ## Problem
 
 A plain write that the owner has not seen [must win](ordering-plain-writes.md). For plain attributes a conditional write keeps the version that it read.

@@ -24,4 +24,4 @@ Raising the shortest stall to a whole lease would be simpler. But a server that 
 **What is left.** After a stall of 120 ms, the waiting writes need every site, and two clients of one attribute are rivals. A client may have given up by then, so only a refusal is true.
 
 **Tests.** In `LateWritesTest`: `aShortStallMakesNoRivalsOfThisServersClients`, `norAnyAtAllIfTheLeasesOutlastedIt`, `butNotForOneThatWasAheadOfItInTheQueue`, `aSlowTurnDoesNotDateAWriteBeforeItsClientsLastOne` and
-`anAddBelowItsTopDoesNotOvertakeATreeDelete`. `TreeDeleteTest.writesBelowTheTopDoNotHoldUpTheHiding`, and `OwnerHistoriesTest.theOwnerTellsAFreshRequestFromOneThatWaited`.
+`anAddBelowItsTopDoesNotOvertakeATreeDeleteThatHasBegun`. `TreeDeleteTest.writesBelowTheTopDoNotHoldUpTheHiding`, and `OwnerHistoriesTest.theOwnerTellsAFreshRequestFromOneThatWaited`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both attributes keep the clock's version, so the usual conflict rules decide for them.
 
-**Test.** `LeastVersionsTest.aTokensSecretKeepsTheClocksVersion`.
+**Test.** `ConditionalEditsTest.aTokensSecretKeepsTheClocksVersion`.

@@ -8,4 +8,4 @@
 
 **Fix.** They take [the least version that beats what the owner has seen](../least-versions.md).
 
-**Test.** `LeastVersionsTest`.
+**Test.** `ConditionalEditsTest`.

@@ -6,4 +6,4 @@
 
 **Fix.** [Plain writes get a place among the conditional ones](../ordering-plain-writes.md).
 
-**Tests.** `DependentEditsTest`, `OwnerHistoriesTest.theOwnerHasEveryPlainWriteThatWasSavedBefore`, and `ConditionalWriteTest.itFailsIfTheOwnerHasAChangeThatWasNotJudged`.
+**Tests.** `CountersTest`, `OwnerHistoriesTest.theOwnerHasEveryPlainWriteThatWasSavedBefore`, and `ConditionalWriteTest.itFailsIfTheOwnerHasAChangeThatWasNotJudged`.

@@ -8,4 +8,4 @@
 
 **Fix.** The owner first waits for all that the client's server had stamped, and gives the swap a version just below its arrival. This rests on the servers' clocks, whose difference leaves a window of that size.
 
-**Test.** `ConditionalWriteTest.aSwapAwaitsWhatOtherClientsOfItsServerHaveWritten` and `DependentEditsTest.aSwapLosesToAReplaceThatWasMadeSinceItsArrival`.
+**Test.** `ConditionalWriteTest.aSwapAwaitsWhatOtherClientsOfItsServerHaveWritten` and `CountersTest.aSwapLosesToAReplaceThatWasMadeSinceItsArrival`.

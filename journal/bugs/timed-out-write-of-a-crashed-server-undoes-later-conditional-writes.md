@@ -2,12 +2,12 @@
 
 **Found by** a model, checking a record of clients' requests on real servers.
 
-**How it shows.** A server journals a plain write and crashes before any other has it. Conditional writes of that attribute are then saved. When the server returns, the old write wins: a counter is set back, or an abandoned password replaces a saved one.
+**How it showed.** A server journals a plain write and crashes before any other has it. Conditional writes of that attribute are then saved. When the server returns, the old write wins: a counter is set back, or an abandoned password replaces a saved one.
 0.6.0 does this to counters. For passwords and the other attributes with [least versions](../least-versions.md) it is new.
 
 **Cause.** A conditional write keeps the version that it read, so that [any plain write that the owner has not seen](../ordering-plain-writes.md) comes after it. That is needed for one that is saved, or may yet be. No stamp tells those from one whose client will never get an answer.
 
-**Open.** We tried these on paper.
+**Tried on paper,** before the fix.
 
 | Option | Why it fails |
 |---|---|
@@ -17,4 +17,8 @@
 | A restarted server drops the end of its journal if no witness has it | A witness that was reverted looks the same, so the write may have been saved. It also needs every witness before the server says anything. |
 | The last but one, and a server acknowledges no write that is older than a time that it has promised to the owner | Sound, as far as we can see. It is a new protocol between every server and the owner, and turns a pause into unknown outcomes. |
 
-**Test.** The script of this name in `known-issues/writes/`.
+**Fix.** The last of those, as [notices](../one-order-of-writes.md). Only a write that races a conditional one of its own attribute pays for it.
+
+**Left.** The old write still wins if a whole site was out of reach when the conditional one was made.
+
+**Test.** `OrderHistoriesTest.aCrashedServersWriteLosesToALaterConditionalOne`, and `ConditionalEditsTest.underItsNoticeItPassesAnOlderOneAndSaysSo` for each kind of attribute.

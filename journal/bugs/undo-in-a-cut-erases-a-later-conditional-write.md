@@ -8,4 +8,4 @@
 
 **Fix.** A conditional edit steps by two.
 
-**Test.** `LeastVersionsTest.aBackdatedWriteStillLoses`.
+**Test.** `ConditionalEditsTest.aBackdatedWriteStillLoses`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only an assertion and `Counters` are conditions. One definition serves the route, the placing of edits and the rule for late writes.
 
-**Test.** `DependentEditsTest.aSwapOfTextIsNoCondition`.
+**Test.** `CountersTest.aSwapOfTextIsNoCondition`.

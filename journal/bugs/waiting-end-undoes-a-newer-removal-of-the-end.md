@@ -8,6 +8,6 @@
 
 **Fix.** For that check, all ends of one member are one value. A replace or a delete of the whole attribute counts against every end, as it does for members.
 
-**Left.** Once an entry has 4 kB of removed values, its next write condenses them into hashes, which do not say whose end each was. The removal of a single end is then missed. Counting every condensed removal would refuse a pipeline that adds a shift's members while the last shift's ends come, since the server's notices of those are removals too.
+Stamps could not tell once the removal had been condensed into a hash. The [table of rival writes](../one-order-of-writes.md#late-writes) can.
 
-**Test.** `OvertakenWritesTest.aNewerRemovalOfItsMembersEndOvertakesAnEnd`, and the two tests after it.
+**Test.** `OvertakenWritesTest.aNewerRemovalOfItsMembersEndOvertakesAnEnd`, the two tests after it, and `theRemovalOfAnEndOvertakesANewEndThoughItIsCondensedSince`.

@@ -8,4 +8,4 @@
 
 **Fix.** An entry that came before the work began counts as a newer write. One that comes afterwards still does not.
 
-**Test.** `OvertakenWritesTest.unlessItCameWhileTheDeleteWaitedToBegin`. Its neighbour now makes its add once the delete has begun.
+**Test.** `OvertakenWritesTest.anAddThatCameWhileATreeDeleteWaitedToBeginOvertakesIt`. Its neighbour now makes its add once the delete has begun.

@@ -51,11 +51,6 @@ public record Stamp(
     return step == null ? new Step(this, 1) : new Step(step.after(), step.count() + 1);
   }
 
-  /** The place of this stamp itself, where a higher version beats it and stays below the next. */
-  public Step beside() {
-    return step == null ? new Step(this, 0) : step;
-  }
-
   /**
    * For what remembers only a number of a stamp, as a condensed removal does. Unlike {@link
    * #version}, it never falls as stamps rise.

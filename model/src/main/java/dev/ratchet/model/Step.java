@@ -12,6 +12,11 @@ public record Step(Stamp after, long count) {
     return new Step(new Stamp(version, 0, RunId.IMPORT, 0), 1);
   }
 
+  /** Just below this place. There an edit must beat what it follows by its own version. */
+  public Step previous() {
+    return new Step(after, count - 1);
+  }
+
   public static Step read(ByteReader in) {
     return new Step(
         new Stamp(in.varLong(), in.varLong(), RunId.read(in), in.varLong()), in.varLong());

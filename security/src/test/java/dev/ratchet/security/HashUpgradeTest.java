@@ -6,10 +6,13 @@ import static dev.ratchet.write.fixture.WritableStore.hash;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.write.request.WriteOptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sign-in replaces a fast hash, and nothing else notices. */
 class HashUpgradeTest extends TwoServers {
@@ -79,6 +82,24 @@ class HashUpgradeTest extends TwoServers {
   @Test
   void anEarlierResetInAnotherSiteWins() throws Exception {
     other.save(modify(BOB, "replace: userPassword|userPassword: " + hash("new")));
+    pass(60_000);
+    upgrade(BOB);
+    heal();
+    assertThat(server.signsIn(BOB, "pw")).isFalse();
+    assertThat(server.signsIn(BOB, "new")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesAConditionalOne(boolean afterAnother) throws Exception {
+    WriteOptions ifAny =
+        WriteOptions.NONE.asserting(Filter.create("(uSNChanged=*)")).needingOwner();
+    if (afterAnother) {
+      assertThat(other.start(set(BOB, "userPassword", hash("pw")), ifAny).join().saved()).isTrue();
+      heal();
+    }
+    pass(1000);
+    assertThat(other.start(set(BOB, "userPassword", hash("new")), ifAny).join().saved()).isTrue();
     pass(60_000);
     upgrade(BOB);
     heal();

@@ -7,6 +7,7 @@ import static dev.ratchet.write.fixture.WritableStore.person;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Caller;
@@ -107,6 +108,23 @@ class LockoutTest extends TwoServers {
     server.save(LIFT);
     heal();
     assertThat(other.signsIn(BOB, "pw")).isTrue();
+  }
+
+  @Test
+  void aConditionalPermanentLockOutlastsLockoutsThatHadNotSeenIt() throws Exception {
+    server.save(policy("pwdLockoutDuration: 60"));
+    heal();
+    WriteOptions ifAny =
+        WriteOptions.NONE.asserting(Filter.create("(uSNChanged=*)")).needingOwner();
+    String lock = modify(BOB, "replace: pwdAccountLockedTime|pwdAccountLockedTime: 000001010000Z");
+    assertThat(server.start(lock, ifAny).join().saved()).isTrue();
+    for (int lockouts = 0; lockouts < 3; lockouts++) {
+      other.guess(BOB, 20);
+      other.save(LIFT);
+    }
+    heal();
+    pass(120_000);
+    assertThat(other.signsIn(BOB, "pw")).isFalse();
   }
 
   @Test

@@ -269,13 +269,17 @@ final class Attempt implements Write {
     }
     Stamp stamp = new Stamp(version, draft.timeMillis(), draft.run(), draft.usn());
     List<Lift> lifts = List.of();
-    if (resolved instanceof ModifyOperation && job.options().backdatedTo().isPresent()) {
-      edits = version > seen ? ConditionalEdits.belowSteps(edits, checked, draft) : edits;
-    } else if (resolved instanceof ModifyOperation && needsOwner()) {
-      ConditionalEdits placement =
-          new ConditionalEdits(checked, reads.stamping().condition(), stamp, date, draft);
-      edits = placement.placed(edits, job.update().mods());
-      lifts = placement.lifts();
+    if (resolved instanceof ModifyOperation && before != null) {
+      Condition condition = reads.stamping().condition();
+      long leastOfAccount = job.guard().version(before, 0, 0);
+      edits = YieldingEdits.ofKeptVersions(edits, before);
+      if (reads.stamping().yields() && version > seen) {
+        edits = YieldingEdits.ofBackdated(edits, checked, condition, leastOfAccount);
+      } else if (needsOwner()) {
+        ConditionalEdits placement = new ConditionalEdits(checked, condition, stamp, date, draft);
+        edits = placement.placed(edits, job.update().mods(), leastOfAccount);
+        lifts = placement.lifts();
+      }
     }
     List<Op> ops = resolved.stamped(resolved.ops(edits, draft, number), stamp);
     if (Versions.isLate(date, draft.timeMillis()) && job.options().backdatedTo().isEmpty()) {

@@ -15,17 +15,19 @@ import java.util.function.Predicate;
 /**
  * What the condition of a modify at the owner has read. Its edits of those attributes follow what
  * it read: see {@link ConditionalEdits}. All others are written plainly.
+ *
+ * @param backdated such a write is meant to lose, and so has read nothing: see {@link
+ *     YieldingEdits}
  */
-record Condition(Predicate<AttributeType> read, Predicate<AttributeType> secret) {
-  static final Condition NONE = new Condition(_ -> false, _ -> false);
+record Condition(
+    Predicate<AttributeType> read, Predicate<AttributeType> secret, boolean backdated) {
+  static final Condition NONE = new Condition(_ -> false, _ -> false, false);
 
-  /** A backdated write is meant to lose, and so has none. */
   static Condition of(WriteJob job, Predicate<AttributeType> secret) {
-    return job.options().needsOwner()
-            && job.update() instanceof ParsedWrite.Modify
-            && job.options().backdatedTo().isEmpty()
-        ? new Condition(readBy(job), secret)
-        : NONE;
+    boolean backdated = job.options().backdatedTo().isPresent();
+    boolean reads =
+        job.options().needsOwner() && job.update() instanceof ParsedWrite.Modify && !backdated;
+    return new Condition(reads ? readBy(job) : _ -> false, secret, backdated);
   }
 
   static Predicate<AttributeType> readBy(WriteJob job) {

@@ -66,8 +66,12 @@ final class ConditionalEdits {
     format = draft.format();
   }
 
-  /** The same edits in the same positions, and then any that they need. */
-  List<Edit> placed(List<Edit> edits, List<Mod> asked) {
+  /**
+   * The same edits in the same positions, and then any that they need.
+   *
+   * @param leastOfAccount see {@link LastWords#forAccount}
+   */
+  List<Edit> placed(List<Edit> edits, List<Mod> asked, long leastOfAccount) {
     if (format < Format.SIXTH) {
       return edits.stream().map(this::withoutSteps).toList();
     }
@@ -89,28 +93,12 @@ final class ConditionalEdits {
     for (Edit edit : edits) {
       placed.add(
           edit instanceof Edit.Replace replace
-              ? replaced(replace, movesAccount, asked)
+              ? replaced(replace, movesAccount, asked, leastOfAccount)
               : edited(edit));
     }
     placed.replaceAll(this::withItsRemovals);
     placed.addAll(following);
     return placed;
-  }
-
-  /**
-   * A backdated write has the version after the one that it saw, and so would beat the steps that
-   * it has not seen. Its replaces go between those and what it saw.
-   */
-  static List<Edit> belowSteps(List<Edit> edits, Plan plan, Write.Draft draft) {
-    EntryState state = Objects.requireNonNull(plan.before()).state();
-    return edits.stream()
-        .map(edit ->
-            draft.format() >= Format.SIXTH
-                    && edit instanceof Edit.Replace replace
-                    && state.attribute(replace.attribute()) instanceof AttributeState.Whole seen
-                ? edit.at(seen.stamp().beside())
-                : edit)
-        .toList();
   }
 
   List<Lift> lifts() {
@@ -119,7 +107,8 @@ final class ConditionalEdits {
         : List.of(new Lift(Cells.all(before.id()), EntryState.IMPORTED, dateMillis));
   }
 
-  private Edit replaced(Edit.Replace edit, boolean movesAccount, List<Mod> asked) {
+  private Edit replaced(
+      Edit.Replace edit, boolean movesAccount, List<Mod> asked, long leastOfAccount) {
     String name = edit.attribute();
     AttributeType type = type(name);
     boolean goesAlong =
@@ -132,8 +121,8 @@ final class ConditionalEdits {
     }
     LastWords read = words(name);
     Step least =
-        goesAlong && condition.isOfAccount(type) && lastSecret().beats(read.ofWhole())
-            ? lastSecret().next()
+        condition.isOfAccount(type) && read.sinceReplace().isEmpty()
+            ? LastWords.forAccount(lastSecretOr(read.ofWhole()), leastOfAccount)
             : read.forReplace();
     Step place = place(Cells.of(before.id(), edit), read.ofWhole(), least);
     if (least.equals(place) || (place != null && !read.sinceReplace().isEmpty())) {
@@ -145,11 +134,11 @@ final class ConditionalEdits {
   }
 
   /** What the server writes along with a password, such as its keys, must win or lose with it. */
-  private Stamp lastSecret() {
+  private Stamp lastSecretOr(Stamp own) {
     return before.state().attributes().stream()
         .filter(held -> condition.isSecretOrView(type(held.name())))
         .map(held -> words(held.name()).ofWhole())
-        .reduce(EntryState.IMPORTED, (one, other) -> one.beats(other) ? one : other);
+        .reduce(own, (one, other) -> one.beats(other) ? one : other);
   }
 
   /**

@@ -70,6 +70,17 @@ final class LastWords {
     return unforgotten(replaced.next());
   }
 
+  /**
+   * For an account's attribute. A stronger hash or a lockout keeps the version that it saw, and
+   * wins by its time. So the first step begins the next version, where only those and ties lie
+   * below.
+   *
+   * @param least the version that a permanent lock needs, to stay ahead of lockouts
+   */
+  static Step forAccount(Stamp read, long least) {
+    return from(least, read.step() == null ? Step.startOf(read.version() + 1) : read.next());
+  }
+
   Step forRemoval(byte[] value) {
     return unforgotten(of(value).next());
   }

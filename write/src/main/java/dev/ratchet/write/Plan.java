@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param before the entry that was edited, or null for an add
  * @param numbers the attributes that still need a number from the pool
  * @param seenVersion the highest version on anything that the write overwrites
- * @param memberStamps those of the member values that it overwrites, if its condition read them
+ * @param memberStamps those of the member values that it overwrites, if it may need a step
  */
 record Plan(
     @Nullable Entry before,

@@ -30,6 +30,11 @@ record Stamping(
     return format >= Format.SIXTH && condition.reads(type) && !condition.isOfAccount(type);
   }
 
+  /** Whether it is backdated, in a cluster that has steps. */
+  boolean yields() {
+    return format >= Format.SIXTH && condition.backdated();
+  }
+
   /**
    * Whether its adds and deletes merge. The account's state is operational, and so does not, but
    * its password history and its grace sign-ins must lose nothing. Nor must read-only servers'

@@ -105,6 +105,20 @@ class ConditionalEditsTest {
   }
 
   @Test
+  void aBackdatedRemovalOfAMemberLosesToItsRenewal() {
+    plain(here, "add", "member", CAT);
+    merge();
+    var ending =
+        there.start(edit("delete", "member", CAT), WriteOptions.NONE.backdated(Long.MAX_VALUE));
+    assertThat(ending.join().saved()).isTrue();
+    String renewal = edit("delete", "member", CAT) + "|-|add: member|member: " + CAT;
+    assertThat(here.start(renewal, reading("member")).join().saved()).isTrue();
+
+    merge();
+    assertThat(there.values(NURSES, "member")).contains(CAT);
+  }
+
+  @Test
   void aTokensSecretKeepsTheClocksVersion() throws Exception {
     plain(here, "replace", "oathSecret", "old");
     conditional("replace", "oathSecret", "new");

@@ -61,6 +61,8 @@ public sealed interface Edit {
   /**
    * A {@link Replace} as of an earlier version, with the values that were live by then. It makes
    * the removals before that version needless.
+   *
+   * @param version with a step, 0 stands for the change's
    */
   record Restate(String attribute, long version, List<byte[]> values, @Nullable Step step)
       implements Edit {
@@ -153,10 +155,9 @@ public sealed interface Edit {
 
   /** The same edit of a value or of a whole attribute, in that place. */
   default Edit at(Step place) {
-    long version = place.after().version();
     return switch (this) {
-      case Replace it -> new Restate(it.attribute, version, it.values, place);
-      case Restate it -> new Restate(it.attribute, version, it.values, place);
+      case Replace it -> new Restate(it.attribute, 0, it.values, place);
+      case Restate it -> new Restate(it.attribute, it.version, it.values, place);
       case Value it -> new Value(it.attribute, it.value, it.present, null, place);
       case Member it ->
           new Member(it.kind, it.target, it.present, null, it.began, it.keepsLast, place);
@@ -168,21 +169,20 @@ public sealed interface Edit {
 
   /** The stamp that this edit has in a change with the given one. */
   default Stamp stampIn(Stamp change) {
-    if (step() instanceof Step place) {
-      return change.at(place);
-    }
     Long earlier =
         switch (this) {
-          case Restate restate -> Long.valueOf(restate.version());
+          case Restate it -> it.step != null && it.version == 0 ? null : Long.valueOf(it.version);
           case Member member -> member.version();
           case MemberName name -> name.version();
           case Value value -> value.version();
 
           default -> null;
         };
-    return earlier == null
-        ? change
-        : new Stamp(earlier, change.timeMillis(), change.origin(), change.originUsn());
+    Stamp own =
+        earlier == null
+            ? change
+            : new Stamp(earlier, change.timeMillis(), change.origin(), change.originUsn());
+    return step() instanceof Step place ? own.at(place) : own;
   }
 
   /** The five sets, whose {@code replace} stamps only the values that it adds or removes. */

@@ -29,7 +29,7 @@ abstract class BrokenRules {
   private String verdict(String story, Patch... patches)
       throws IOException, ReflectiveOperationException {
     Mutant mutant = new Mutant(List.of(patches), Files.createTempDirectory(scratch, "mutant"));
-    int dot = story.indexOf('.');
+    int dot = story.lastIndexOf('.');
     return mutant.verdictOn(story.substring(0, dot), story.substring(dot + 1));
   }
 }

@@ -29,7 +29,10 @@ final class Mutant extends ClassLoader {
   static final String NO_VIOLATION = "no checker failed";
 
   private static final List<Path> SOURCES =
-      List.of(Path.of("../../replication/src/main/java"), Path.of("src/main/java"));
+      List.of(
+          Path.of("../../replication/src/main/java"),
+          Path.of("src/main/java"),
+          Path.of("../../model/src/main/java"));
 
   private final Path classes;
 

@@ -4,17 +4,13 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 
 import dev.ratchet.model.Cell;
-import dev.ratchet.model.Change;
 import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.order.Request.Kind;
 import dev.ratchet.simulator.order.Request.Result;
 import dev.ratchet.simulator.world.Machine;
-import dev.ratchet.simulator.world.SimEdit;
-import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.SimSession;
 import dev.ratchet.simulator.world.Violation;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -101,10 +97,10 @@ final class Race {
             new SimSession());
     Runnable surfacing;
     if (random.nextInt(4) == 0) {
-      surfacing = () -> send(plain, server, new SimSession());
+      surfacing = () -> send(plain, new SimSession());
     } else {
       surfacing = faults.stallAtStampOf(plain);
-      send(plain, server, new SimSession());
+      send(plain, new SimSession());
     }
     long trip = cluster.world.conditions.wanDelay() + cluster.world.conditions.syncDelay();
     unfinished++;
@@ -157,10 +153,10 @@ final class Race {
     cluster.world.scheduler.after(
         delay,
         () -> {
-          request.found = stored(server.entries()).last(busiest).request();
+          request.found = Stored.at(server, cluster.world.facts).last(busiest).request();
           once(
               () -> earlier == null || earlier.endedAt <= cluster.now(),
-              () -> cluster.world.scheduler.after(wait, () -> send(request, server, session)));
+              () -> cluster.world.scheduler.after(wait, () -> send(request, session)));
         });
     return request;
   }
@@ -169,19 +165,17 @@ final class Race {
       Kind kind, List<Cell> written, Machine server, long delay, @Nullable Request earlier) {
     long sentAt = cluster.now() + delay;
     requests.add(
-        new Request(cluster.nextRequest(), kind, written, busiest, server.site(), sentAt, earlier));
+        new Request(cluster.nextRequest(), kind, written, busiest, server, sentAt, earlier));
     unfinished++;
     return requests.getLast();
   }
 
-  private void send(Request request, Machine server, SimSession session) {
+  private void send(Request request, SimSession session) {
     if (request.earlier != null && request.earlier.result == Result.UNKNOWN) {
       request.result = Result.REFUSED;
       request.endedAt = cluster.now();
     } else {
-      SimEdit.Kind kind = request.isByOwner() ? SimEdit.Kind.CONDITIONAL : SimEdit.Kind.MODIFY;
-      server.ask(
-          new SimRequest(request.number, cluster.now(), session, kind, 0).following(request));
+      request.send(session);
     }
     once(() -> request.endedAt <= cluster.now(), () -> unfinished--);
   }
@@ -194,15 +188,11 @@ final class Race {
 
   /** Reads at random servers of a site. */
   private void watch(String site, int left, long mostPause) {
-    Request read =
+    Machine server = pick(cluster.site(site));
+    requests.add(
         new Request(
-            cluster.nextRequest(), Kind.READ, List.of(), busiest, site, cluster.now(), null);
-    requests.add(read);
-    pick(cluster.site(site))
-        .ask(
-            new SimRequest(read.number, cluster.now(), new SimSession(), null, 0)
-                .readingAll()
-                .following(read));
+            cluster.nextRequest(), Kind.READ, List.of(), busiest, server, cluster.now(), null));
+    requests.getLast().send(new SimSession());
     if (left > 1) {
       cluster.world.scheduler.after(
           random.nextLong(mostPause), () -> watch(site, left - 1, mostPause));
@@ -224,7 +214,7 @@ final class Race {
   }
 
   private void judge() {
-    Stored end = stored(cluster.living().getFirst().entries());
+    Stored end = Stored.at(cluster.living().getFirst(), cluster.world.facts);
     for (Request request : requests) {
       if (request.kind != Kind.READ) {
         cluster.world.tell("", request);
@@ -236,21 +226,17 @@ final class Race {
     for (Cell cell : cells) {
       OneOrder.check(requests, cell, end.last(cell).request(), faults);
     }
-    for (Request request : requests) {
-      boolean unsure =
-          request.kind == Kind.READ
-              ? request.result == Result.REFUSED
-              : request.result == Result.UNKNOWN;
-      if (unsure && faults.areNone() && !cluster.world.conditions.erratic()) {
-        throw new Violation(OneOrder.NAME, "with no fault, no clear answer to " + request);
-      }
+    if (faults.areNone() && !cluster.world.conditions.erratic()) {
+      requireClearAnswers(requests);
     }
   }
 
-  private Stored stored(BitSet facts) {
-    List<Change> changes =
-        facts.stream().mapToObj(i -> cluster.world.facts.get(i).change()).toList();
-    return new Stored(changes);
+  static void requireClearAnswers(List<Request> requests) {
+    for (Request request : requests) {
+      if (request.result == (request.kind == Kind.READ ? Result.REFUSED : Result.UNKNOWN)) {
+        throw new Violation(OneOrder.NAME, "with no fault, no clear answer to " + request);
+      }
+    }
   }
 
   private <T> T pick(List<T> choices) {

@@ -15,6 +15,8 @@ import dev.ratchet.model.WriteNotice;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Script;
 import dev.ratchet.simulator.world.SimEdit;
+import dev.ratchet.simulator.world.SimRequest;
+import dev.ratchet.simulator.world.SimSession;
 import dev.ratchet.simulator.world.SimValues;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +54,7 @@ final class Request implements Script {
   /** What its condition reads. */
   final Cell tested;
 
+  final Machine server;
   final long sentAt;
 
   /** The request ahead of it on its connection. */
@@ -82,16 +85,25 @@ final class Request implements Script {
       Kind kind,
       List<Cell> written,
       Cell tested,
-      String site,
+      Machine server,
       long sentAt,
       @Nullable Request earlier) {
     this.number = number;
     this.kind = kind;
     this.written = written;
     this.tested = tested;
-    this.site = site;
+    this.server = server;
+    site = server.site();
     this.sentAt = sentAt;
     this.earlier = earlier;
+  }
+
+  /** Whatever time has passed since {@link #sentAt}, it has waited in its server. */
+  void send(SimSession session) {
+    SimEdit.Kind edit = isByOwner() ? SimEdit.Kind.CONDITIONAL : SimEdit.Kind.MODIFY;
+    SimRequest request =
+        new SimRequest(number, server.now(), session, kind == Kind.READ ? null : edit, 0);
+    server.ask(request.readingAll().following(this));
   }
 
   boolean isConditional() {

@@ -4,6 +4,8 @@ import dev.ratchet.model.Cell;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.simulator.world.Facts;
+import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.SimValues;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,6 +31,12 @@ final class Stored {
         }
       }
     }
+  }
+
+  /** What a server shows. */
+  static Stored at(Machine server, Facts facts) {
+    return new Stored(
+        server.entries().stream().mapToObj(index -> facts.get(index).change()).toList());
   }
 
   /** The last word on a cell, or on any value of an attribute. */

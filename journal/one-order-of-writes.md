@@ -1,0 +1,76 @@
+# One order of writes
+
+## Problem
+
+Three rules chose the version of a conditional write, by the kind of attribute. It [kept the version that it read](ordering-plain-writes.md), took [the least above that](least-versions.md), or took the clock's.
+Each lost writes on real servers:
+
+| Rule | What it lost |
+|---|---|
+| Keep the version | [A crashed server's unanswered write returns](bugs/timed-out-write-of-a-crashed-server-undoes-later-conditional-writes.md), and sets a counter back. |
+| The least version | The same, and [a plain write that rose only by one](bugs/conditional-write-beats-a-plain-write-that-waited.md). |
+| The clock's | [Any plain write that the owner had not seen](bugs/conditional-write-of-a-url-beats-an-unseen-plain-one.md). |
+
+The two needs pull apart. An unseen write that is saved must come after the conditional one, and an unseen write whose client gave up long ago must come before. No stamp tells them apart.
+
+A separate model of one attribute in nine servers, written before this code, broke the three rules in 728, 924 and 1,442 of 20,000 histories. Steps alone left 719, and notices alone 179. Both together left none of 200,000.
+Voiding an unanswered write after a deadline was rejected on paper, since a restarted server cannot tell it from a saved write whose witness was reverted.
+
+## The rule
+
+`Versions` chooses every place, and `VersionsTest` has the table.
+
+1. A plain write takes its date, or one above the versions and notices that its server has for it.
+2. The owner journals a *notice* of the attributes that a condition reads, with the request's date. Its wave waits until each site shows that.
+3. If all have, and the date is above what it read, the write takes its date. That is a *lift*. Otherwise it takes one *step* from the stamp that it read.
+4. A plain write under a notice is answered only once the owner has closed the notice. If a lift has passed it, its client gets timeLimitExceeded (3).
+
+A site makes either the plain write common first, or the notice. In the first case the wave finds the write. In the second, its server holds the notice as soon as its leases say that it is current.
+
+## Steps
+
+The plan was to add a step to the stamp that was read, and to give versions a type, since about 150 places read a bare version. Some need it to rise, as for passwords. Others take it for a time, as for names, URLs and ends. A stepped stamp with an old version breaks both kinds.
+
+We turned it round. **A stepped stamp keeps its author's version, time and origin, and has its place beside them.** Only `Stamp.compareTo` and `placeVersion` read the place. So those 150 places stayed as they were, and the history finds the author where it always did.
+Only the code for condensed removals, which orders edits by a bare number, had to change. No type was added, so nothing but review keeps new code from ordering two edits by `version()`.
+
+What we got wrong on the way:
+
+- **A version and a count are not enough for a condensed removal.** A step after a removal of version 5 lies below another plain edit of version 5. A condensed removal would drop the higher and keep the lower, and the result would depend on the order of merging. So an add after a removal starts the next version. It then beats a plain edit of that value that ties with the removal, or with a later one in the same cut.
+- **A stepped replace could end its own value.** It removes each value that was added since the last replace, at that value's place. Such a removal ends other spellings that lie lower, among them the new one. A random test against plain writes on one server found that in turn 332. A change's adds now lie above its removals.
+- **Whatever is meant to lose beat a step.** An undo and the end of a membership take the version after the one that they saw. A stronger hash and a lockout keep it. So in a cut, a sign-in's new hash of the old password beat a conditional reset, and a lockout beat a permanent lock. The first now lie just below the step. For the second that would have put a step into every imported account, so an account's first step begins the next version instead. It thus beats a plain write that ties with what it read.
+- **A swap still needs its millisecond.** We deleted the rule that dates it just before its arrival, and a test showed the tie that it prevents.
+
+A counter's version no longer has to rise, so it is not held to 1,000 writes a second.
+One weakness is left. When a plain password beats a stepped one at a heal, the password's version falls. A connection to a read-only server that had signed in with the stepped one then stays signed in.
+
+## Notices
+
+| Option | Finding |
+|---|---|
+| A racing write asks the owner directly | The plan. Readers need the same answer, so one race could make every server dial the owner. |
+| **The owner closes each notice in the journal, and lists its lifts** | Chosen. Each server then judges by itself, and no message is new. A closed notice can be forgotten, since its lifts are in the journal. |
+| One record for each notice and each closing | Layers keep every control record. So one record lists all open notices, and a layer keeps only the last. A gap in their numbers makes the racing writes unknown. |
+
+- **Handing over needs no code of its own.** A server that shows the notice shows all that it had journaled before. So each server in the wave only waits for that.
+- **A site that is heard but slow must not count as missed.** The owner would then go on without its saved writes. After 1.5 s the wave answers without the notice, and the write steps.
+- **An open notice must not depose an owner.** We first treated it like an open intent, and a write that would have outlasted a 7 s cut became unknown. Nothing waits long for a notice, so it is cleared up after 90 s.
+- **Reads wait for a doubt for at most 5 s.** The plan had them get busy until an owner is in reach, which can be a whole WAN outage with no sign-ins for that account. They also wait if they rest on any later change, since that is what the site's rounds can already express. A read that is being worked out just as a passed write is settled can still show it.
+
+## Late writes
+
+`RivalWrites` has the date of the newest change for each key: an attribute, a value, a member, a name, or an entry's contents. The stamps in one record had [missed members and subtrees](bugs/waiting-delete-takes-a-newer-member.md).
+Changes wait undecoded in a queue of 16,384, and only a late write has them read. For changes that were dropped or came as layers, the check falls back on the entries' stamps, and refuses when in doubt.
+
+The plan dated every plain write by its arrival, since a write that had waited 100 ms and took the clock could lift an older one above a newer. That would have put most versions behind their times, which some rules take for a sign.
+We kept the clock for a wait of under 120 ms, and let such a write count as arriving at its stamp. The older one is then refused.
+
+## The simulator
+
+`./ratchet simulate order` races a few clients on two attributes and a set, under freezes, stalls, crashes, reverts and cuts. It runs the real notices, waves and `Versions`. Its entry is a toy, so `ConditionalEditsTest` and `OvertakenWritesTest` cover the directory's part, with deletes of entries.
+
+SEEDS
+
+## Cost
+
+COST

@@ -1,0 +1,221 @@
+package dev.ratchet.simulator.order;
+
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.model.Cell;
+import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.simulator.cluster.Cluster;
+import dev.ratchet.simulator.order.Request.Kind;
+import dev.ratchet.simulator.order.Request.Result;
+import dev.ratchet.simulator.world.Conditions;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.SimSession;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Races on one attribute, in three sites of three servers that are 150 ms apart. */
+class OrderHistoriesTest {
+  private static final Cell CELL = Race.cells(1).getFirst();
+  private static final Cell OTHER = Race.cells(1).get(1);
+
+  private final Cluster cluster =
+      new Cluster(
+          1,
+          new Conditions(200, 150 * MILLISECOND, 500, 200, false, 2, true, 0),
+          Tuning.DEFAULT,
+          true);
+  private final List<Request> requests = new ArrayList<>();
+  private final Machine owner;
+
+  /** In another site than the owner, and no voter. */
+  private final Machine far;
+
+  OrderHistoriesTest() {
+    cluster.found(9, 3, Cluster.Start.COPIED, List.of());
+    cluster.living().forEach(Machine::start);
+    cluster.settle();
+    cluster.run(5 * SECOND);
+    await(send(create(Kind.INCREMENT, CELL, cluster.machine("s0"))));
+    cluster.run(SECOND);
+    owner =
+        cluster.machine(
+            cluster.machine("s0").replica().ledger().ownerClaims().standing().address());
+    far =
+        cluster.living().stream()
+            .filter(it -> !it.site().equals(owner.site()))
+            .filter(it -> !isVoter(it))
+            .toList()
+            .getLast();
+  }
+
+  @Test
+  void aCrashedServersWriteLosesToALaterConditionalOne() {
+    Request plain = stranded();
+    far.losePower();
+    cluster.run(8 * SECOND);
+    Request increment = await(send(create(Kind.INCREMENT, CELL, owner)));
+    cluster.heal();
+    far.start();
+
+    assertThat(judge(false)).isEqualTo(increment.number);
+    assertThat(plain.result).isEqualTo(Result.UNKNOWN);
+  }
+
+  @Test
+  void aWriteThatWaitedBeyondACutFollowsTheConditionalOne() {
+    Request late = create(Kind.PLAIN, CELL, far);
+    cluster.run(30 * MILLISECOND);
+    await(send(create(Kind.PLAIN, CELL, owner)));
+    cluster.run(SECOND);
+    await(read(far));
+    cluster.isolate(cluster.site(far.site()));
+    await(send(late));
+    await(read(far));
+    Request increment = await(send(create(Kind.INCREMENT, CELL, owner)));
+
+    assertThat(judge(true)).isEqualTo(late.number);
+    assertThat(increment.result).isEqualTo(Result.SAVED);
+  }
+
+  @Test
+  void aWriteThatComesToLightAfterTheOwnerHasPassedItIsNeitherSavedNorRead() {
+    Request plain = stranded();
+    Request increment = send(create(Kind.INCREMENT, CELL, owner));
+    cluster.runUntil(() -> increment.stampedAt <= cluster.now(), 10 * SECOND);
+    cluster.heal();
+    for (int turn = 0; turn < 100; turn++) {
+      cluster.site(far.site()).forEach(this::read);
+      cluster.run(20 * MILLISECOND);
+    }
+
+    assertThat(judge(false)).isEqualTo(increment.number);
+    assertThat(plain.result).isEqualTo(Result.UNKNOWN);
+  }
+
+  @Test
+  void aWriteThatHasWaitedUntilTheOwnerHasDecidedComesAfterwards() {
+    Request late = create(Kind.PLAIN, CELL, far);
+    cluster.run(100 * MILLISECOND);
+    Request increment = send(create(Kind.INCREMENT, CELL, owner));
+    cluster.runUntil(() -> increment.stampedAt <= cluster.now(), 10 * SECOND);
+    await(send(late));
+    await(increment);
+
+    Race.requireClearAnswers(requests);
+    assertThat(judge(false)).isEqualTo(late.number);
+  }
+
+  @Test
+  void aWriteThatWasOnItsWayIsHandedToTheOwner() {
+    Request increment = send(create(Kind.INCREMENT, CELL, owner));
+    Request plain = await(send(create(Kind.PLAIN, CELL, far)));
+    await(increment);
+
+    Race.requireClearAnswers(requests);
+    assertThat(increment.found).isEqualTo(plain.number);
+    assertThat(judge(false)).isEqualTo(increment.number);
+  }
+
+  @Test
+  void aLateWriteDoesNotUndoANewerOne() {
+    Request late = create(Kind.PLAIN, CELL, far);
+    cluster.run(200 * MILLISECOND);
+    Request newer = await(send(create(Kind.PLAIN, CELL, far)));
+    await(send(late));
+
+    assertThat(judge(false)).isEqualTo(newer.number);
+  }
+
+  @Test
+  void aPlainWriteThatRacesNothingTakesNoExtraTrip() {
+    Request alone = await(send(create(Kind.PLAIN, OTHER, far)));
+    cluster.run(SECOND);
+    send(create(Kind.INCREMENT, CELL, owner));
+    cluster.run(100 * MILLISECOND);
+    Request beside = await(send(create(Kind.PLAIN, OTHER, far)));
+
+    assertThat(far.replica().ledger().notices().all()).isNotEmpty();
+    assertThat(List.of(alone, beside)).allMatch(it -> it.endedAt - it.sentAt < 450 * MILLISECOND);
+  }
+
+  @Test
+  void theNoticeOfAnOwnerThatHasDiedIsClosed() {
+    send(create(Kind.INCREMENT, CELL, owner));
+    cluster.runUntil(() -> !far.replica().ledger().notices().all().isEmpty(), SECOND);
+    owner.crash();
+
+    assertThat(
+            cluster.runUntil(() -> far.replica().ledger().notices().all().isEmpty(), 120 * SECOND))
+        .isTrue();
+  }
+
+  @Test
+  void randomRacesHaveOneOrder() {
+    LongStream.rangeClosed(1, Long.getLong("seeds", 20)).forEach(seed -> new OrderSeed(seed).run());
+  }
+
+  private boolean isVoter(Machine server) {
+    return Cluster.status(server).voters().contains(server.address());
+  }
+
+  /** A plain write that has reached only its own server's disk. */
+  private Request stranded() {
+    Request plain = create(Kind.PLAIN, CELL, far);
+    plain.onStamp = server -> cluster.isolate(List.of(server));
+    send(plain);
+    cluster.run(200 * MILLISECOND);
+    return plain;
+  }
+
+  private Request create(Kind kind, Cell cell, Machine server) {
+    List<Cell> written = kind == Kind.READ ? List.of() : List.of(cell);
+    requests.add(
+        new Request(cluster.nextRequest(), kind, written, cell, server, cluster.now(), null));
+    return requests.getLast();
+  }
+
+  private Request read(Machine server) {
+    return send(create(Kind.READ, CELL, server));
+  }
+
+  private Request send(Request request) {
+    request.send(new SimSession());
+    return request;
+  }
+
+  private Request await(Request request) {
+    assertThat(cluster.runUntil(() -> request.endedAt <= cluster.now(), 20 * SECOND)).isTrue();
+    return request;
+  }
+
+  /** Returns the request whose value stays. */
+  private int judge(boolean siteWasCutOff) {
+    cluster.settle();
+    int last = Stored.at(owner, cluster.world.facts).last(CELL).request();
+    OneOrder.check(
+        requests,
+        CELL,
+        last,
+        new OneOrder.Excuses() {
+          @Override
+          public boolean unheard(Request plain, Request conditional) {
+            return siteWasCutOff && plain.site.equals(far.site());
+          }
+
+          @Override
+          public boolean unannounced(Request conditional) {
+            return siteWasCutOff;
+          }
+
+          @Override
+          public boolean undecided(Request plain, Request read) {
+            return false;
+          }
+        });
+    return last;
+  }
+}
