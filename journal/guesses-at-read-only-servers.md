@@ -29,6 +29,7 @@ A server used to void the guesses as it locked, so late news of a sign-in among 
 We first wanted only a sign-in *between* the guesses to do that. But a sheet has only the last sign-in, and bulletins go newest first, so the outcome would have depended on the order of the news.
 
 A lockout is saved only after a round to the other sites, which brings that news. No sign-in waits for it.
+That alone failed on real servers whose line suddenly took a second each way: the round gave the silent site up before the news had crossed. So a lockout now waits 3 s for a site that does not answer.
 
 A sign-in is announced only if its server knows of guesses. So each server also remembers recent sign-ins, in 65,536 places, and announces one when an older guess turns up.
 

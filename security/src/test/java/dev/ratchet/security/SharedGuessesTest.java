@@ -1,5 +1,7 @@
 package dev.ratchet.security;
 
+import org.junit.jupiter.api.Timeout;
+import java.time.Duration;
 import static dev.ratchet.write.fixture.WritableStore.ADMIN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.CAT;
@@ -79,6 +81,18 @@ class SharedGuessesTest extends TwoServers {
     assertThat(server.security.readOnlyAccounts().isBarred(server.entry(BOB))).isFalse();
     server.guess(BOB, 38, 1);
     assertThat(server.signsIn(BOB, "pw")).isFalse();
+  }
+
+  @Test
+  @Timeout(60)
+void aLockoutIsSavedWithoutASiteThatStaysSilent() throws InterruptedException {
+    server.core.otherSites = other.core;
+    server.core.caughtUp = CompletableFuture.completedFuture(false);
+    server.guess(BOB, 20);
+    Thread.sleep(1200);
+assertThat(server.values(BOB, "pwdAccountLockedTime")).isEmpty();
+    pass(3000);
+    while (server.values(BOB, "pwdAccountLockedTime").isEmpty()) { Thread.sleep(5); }
   }
 
   @Test

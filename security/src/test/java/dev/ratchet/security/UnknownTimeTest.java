@@ -1,5 +1,6 @@
 package dev.ratchet.security;
 
+import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.CAT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sign-ins on a server whose clock nothing confirms. */
-class UnknownTimeTest extends TwoServers {
+class UnknownTimeTest extends TimedGroupServers {
   @ParameterizedTest
   @ValueSource(strings = {"pwdEndTime", "pwdStartTime"})
   void onlyAnAccountWithADateWaitsForTheTime(String attribute) {
@@ -27,6 +28,18 @@ class UnknownTimeTest extends TwoServers {
     assertThat(server.bind(CAT, "wrong").code()).isEqualTo(ResultCode.INVALID_CREDENTIALS);
 
     server.core.knowsTime = true;
+    assertThat(server.signsIn(BOB, "pw")).isTrue();
+  }
+
+  @Test
+  void soDoesAnAccountWhosePolicyComesFromAMembershipThatEnds() {
+    edit(server, add(CAT), end(1, CAT));
+    server.save("dn: cn=strict,cn=config|objectClass: ratchetPolicy|pwdMaxFailure: 5|member: " + NURSES);
+    assertThat(server.signsIn(CAT, "pw")).isTrue();
+    server.core.knowsTime = false;
+    server.directory.published().knowsTime = server.core::knowsTime;
+
+    assertThat(server.bind(CAT, "pw").code()).isEqualTo(ResultCode.BUSY);
     assertThat(server.signsIn(BOB, "pw")).isTrue();
   }
 

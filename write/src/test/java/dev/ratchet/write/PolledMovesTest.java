@@ -117,6 +117,25 @@ class PolledMovesTest {
     }
   }
 
+  @Test
+  void aPollByTimeFindsWhatWasDatedByASlowGuess(@TempDir Path folder) throws Exception {
+    try (WritableStore store = new WritableStore(folder)) {
+      store.save(WritableStore.unit("ou=ward,o=h"));
+      Entry ward = store.entry("ou=ward,o=h");
+      store.directory.published().knowsTime = () -> false;
+      store.save("dn: uid=ann,ou=ward,o=h|objectClass: account");
+      store.passInStore(Duration.ofDays(3650));
+      String poll = pollsFromNowOn(store).getLast();
+      store.directory.published().knowsTime = () -> true;
+      assertThat(found(store, ward, poll)).isOne();
+
+      store.save(WritableStore.unit("ou=wing,o=h"));
+      assertThat(found(store, ward, poll)).isOne();
+      store.passInStore(Duration.ofDays(3651));
+      assertThat(found(store, ward, pollsFromNowOn(store).getLast())).isZero();
+    }
+  }
+
   private static void addLargeUnit(WritableStore store, String unit) {
     store.save(WritableStore.unit(unit));
     for (int i = 0; i < 1100; i++) {

@@ -206,16 +206,20 @@ final class Committer {
   }
 
   private SyncFloor raiseFloor(EncodedChanges changes, long usn, Reach reach, KeyValueBatch batch) {
-    SyncFloor floor = published.syncFloor();
+    boolean guessed = !published.knowsTime.getAsBoolean();
+    // A guess may be far ahead, so only a known time goes into the floor.
+    SyncFloor floor = guessed ? published.syncFloor : published.syncFloor();
+    boolean lapses = guessed != floor.hasGuessedDates();
+    floor = lapses ? floor.afterLapse() : floor;
     boolean allGroups = reach.regrouped == null;
     boolean orphans = reach.reshapes && published.anomalies().anySuspect();
-    if (!allGroups && !orphans) {
+    if (!allGroups && !orphans && !lapses) {
       return floor;
     }
     long seconds = Math.min(changes.nowSeconds, published.nowSeconds());
     long displacedUsn = reach.displaced.length > 0 ? usn : 0;
-    floor = allGroups ? floor.max(new SyncFloor(0, 0, usn, seconds, 0, 0, displacedUsn)) : floor;
-    floor = orphans ? floor.max(new SyncFloor(0, 0, 0, 0, usn, seconds, 0)) : floor;
+    floor = allGroups ? floor.max(new SyncFloor(0, 0, usn, seconds, 0, 0, displacedUsn, 0)) : floor;
+    floor = orphans ? floor.max(new SyncFloor(0, 0, 0, 0, usn, seconds, 0, 0)) : floor;
     floor.save(batch);
     return floor;
   }

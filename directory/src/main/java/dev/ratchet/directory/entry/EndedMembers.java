@@ -75,6 +75,8 @@ public final class EndedMembers implements TimedGroups {
     Map<Long, Group> all = groups.current().byId();
     if (all.isEmpty()) {
       return 0;
+    } else if (!published.knowsTime.getAsBoolean()) {
+      return versions.incrementAndGet();
     }
     Period last = period;
     long read = reads.get();

@@ -1,5 +1,7 @@
 package dev.ratchet.directory.entry;
 
+import dev.ratchet.schema.Times;
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.published.TimedGroups;
@@ -63,7 +65,13 @@ public record ShownEnds(EntryFinder lookup) {
   }
 
   public boolean hasEnded(long group, GroupEnds ends, Entry member, long now) {
-    return ends.hasEnded(member.row(), now, end -> counts(group, end, member));
+    Predicate<StoredEnd> counts = end -> counts(group, end, member);
+    if (Timeless.isAsked()
+        && ends.hasEnded(member.row(), Times.NEVER, counts)
+            != ends.hasEnded(member.row(), Long.MIN_VALUE, counts)) {
+      throw new BusyEntryException(BusyEntryException.NO_TIME);
+    }
+    return ends.hasEnded(member.row(), now, counts);
   }
 
   /**
@@ -101,7 +109,7 @@ public record ShownEnds(EntryFinder lookup) {
     return lookup.namesFor(
         group,
         () ->
-            ends.come(now)
+            ends.come(Timeless.isAsked() ? Times.NEVER : now)
                 .flatMap(end -> Stream.ofNullable(memberOf(end)))
                 .filter(member -> hasEnded(group, ends, member, now))
                 .mapToLong(Entry::id)

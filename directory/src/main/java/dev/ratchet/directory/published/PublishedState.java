@@ -1,5 +1,6 @@
 package dev.ratchet.directory.published;
 
+import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.index.Catalog;
@@ -71,6 +72,9 @@ public final class PublishedState {
 
   /** How far the whole site shows the journal. Later changes are not folded yet. */
   public volatile LongSupplier commonUsn = () -> Long.MAX_VALUE;
+
+  /** False while the store's clock is a guess. */
+  public volatile BooleanSupplier knowsTime = () -> true;
 
   private final AtomicReference<@Nullable TimedGroups> timedGroups = new AtomicReference<>();
 
@@ -221,8 +225,10 @@ public final class PublishedState {
     return (writesSchema ? betweenBatches(this::catalog) : catalog).schema();
   }
 
+  /** Until a batch has settled the dates that were guessed, those count as the present. */
   public SyncFloor syncFloor() {
-    return syncFloor;
+    SyncFloor stored = syncFloor;
+    return stored.hasGuessedDates() ? stored.seededAt(nowSeconds()) : stored;
   }
 
   public Tree tree() {

@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.operation;
 
+import dev.ratchet.directory.entry.Timeless;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.BusyEntryException;
@@ -25,6 +26,10 @@ public final class Compare {
   private Compare() {}
 
   public static LdapReply reply(ClientSession session, LdapRequest request) {
+    return Timeless.ifUnknown(session.run().directory.published(), () -> answer(session, request));
+  }
+
+  private static LdapReply answer(ClientSession session, LdapRequest request) {
     try {
       return run(session, request);
     } catch (LDAPException refusal) {

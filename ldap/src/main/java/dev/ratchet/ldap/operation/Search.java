@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.operation;
 
+import dev.ratchet.directory.entry.Timeless;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -295,6 +296,10 @@ public final class Search {
   }
 
   private @Nullable LdapReply advance(BerWriter out, boolean quickOnly, long deadline) {
+    return Timeless.ifUnknown(run.directory.published(), () -> answer(out, quickOnly, deadline));
+  }
+
+  private @Nullable LdapReply answer(BerWriter out, boolean quickOnly, long deadline) {
     try {
       if (sync != null) {
         return quickOnly ? null : synchronize(sync, out, deadline);

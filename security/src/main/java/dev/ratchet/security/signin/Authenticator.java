@@ -1,5 +1,7 @@
 package dev.ratchet.security.signin;
 
+import dev.ratchet.directory.entry.BusyEntryException;
+import dev.ratchet.directory.entry.Timeless;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.unboundid.ldap.sdk.ResultCode;
@@ -260,7 +262,16 @@ public final class Authenticator {
         .thenCompose(verdict -> whenDue(turn, new SignIn(entry, verdict), askedAt));
   }
 
+  /** A membership that ends can give the account its policy. */
   private boolean needsTime(Entry entry) {
+    try {
+      return Timeless.ifUnknown(directory.published(), () -> hasTimedTerms(entry));
+    } catch (BusyEntryException timedMembership) {
+      return true;
+    }
+  }
+
+  private boolean hasTimedTerms(Entry entry) {
     return !root(entry)
         && (Way.PASSWORD.dependsOnTime(entry, configuration)
             || Bar.NEEDS_CODE.holds(entry, configuration, clock.millis())

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GuessLimits {
   /** Servers that only heard of the last guess save a lockout late, and not all at once. */
-  private static final long LEAST_SAVE_DELAY_MILLIS = 3000;
+  private static final long LEAST_SAVE_DELAY_MILLIS = Lockouts.NEWS_MILLIS;
 
   private static final long MOST_SAVE_DELAY_MILLIS = 30_000;
 

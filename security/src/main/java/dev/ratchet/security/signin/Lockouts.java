@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * the entry, which a server that is cut off tries again and again.
  */
 public final class Lockouts {
+  /** A site that does not answer gets this long for its news. A slow line looks like a dead one. */
+  static final long NEWS_MILLIS = 3000;
+
   private static final long RETRY_MILLIS = 1000;
   private static final int SAVES_A_RETRY = 256;
 
@@ -192,13 +195,13 @@ public final class Lockouts {
     if (isUnsaved(id)) {
       CompletableFuture<Boolean> heard = new CompletableFuture<>();
       replica.catchUp(heard::complete);
-      var _ = heard.thenRunAsync(() -> write(id), heard.isDone() ? Runnable::run : timer);
+      var _ = heard.thenAcceptAsync(all -> write(id, all), heard.isDone() ? Runnable::run : timer);
     }
   }
 
-  private void write(long id) {
+  private void write(long id, boolean heardAllSites) {
     Unsaved lockout = unsaved.get(id);
-    if (lockout == null) {
+    if (lockout == null || (!heardAllSites && clock.millis() < lockout.lockedAt + NEWS_MILLIS)) {
       return;
     }
     Entry entry = directory.get(id);
