@@ -24,4 +24,4 @@ Saying it only for the right password would let one guess through a lockout.
 
 A server that an operator has opened for reads may reach no other. It goes by its own clock, unless that is behind its journal or a clock that it has heard.
 
-**What is left.** Memberships end by the latest clock in reach until the time is known. If every clock in reach is slow, they end late, and polls by time can miss what arrived meanwhile.
+Memberships and polls by time [got the same care later](bugs/memberships-end-by-a-guessed-time.md).

@@ -293,6 +293,7 @@ final class Run implements Host {
     }
     handle = new Handle(made, events, server.token(), () -> restart(TOKEN_CHANGED));
     opened.directory().ifPresent(it -> it.published().knowsTime = made::knowsTime);
+    server.opened(made);
     DiskWarmer.start(server, this, opened, peers.get());
     return made;
   }

@@ -48,6 +48,7 @@ public final class Server implements ServerProcess {
   private final OwnKeys ownKeys;
   private final Supervisor supervisor;
   private final WarmUp warmUp;
+  private final CompletableFuture<Long> diskEnd = new CompletableFuture<>();
   private final CompletableFuture<Void> served = new CompletableFuture<>();
   volatile @Nullable Function<ServingParts, FollowerService> followerServices;
 
@@ -292,7 +293,16 @@ public final class Server implements ServerProcess {
     return token;
   }
 
-  long uptimeMillis() {
+  /** When the disk that this process first opened had last been written to by a cluster, or 0. */
+  public long diskEndMillis() {
+    return diskEnd.getNow(0L);
+  }
+
+  void opened(Replica replica) {
+    diskEnd.complete(replica.diskEndMillis());
+  }
+
+  public long uptimeMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 

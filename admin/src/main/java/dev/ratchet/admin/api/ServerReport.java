@@ -41,6 +41,7 @@ public record ServerReport(
     List<Link> links,
     Reach reach,
     Formats formats,
+    Downtime downtime,
     @Nullable List<SettingReport> settings) {
 
   public static final String SERVING = "serving";
@@ -61,10 +62,22 @@ public record ServerReport(
   }
 
   /**
+   * The time before this process, by the cluster's clock.
+   *
+   * @param diskEndMillis of the last change on the disk that it found, or 0 if no cluster had used that
+   * @param endMillis its start
+   */
+  public record Downtime(long diskEndMillis, long endMillis) {
+    /** Of a server that did not say. */
+    public static final Downtime UNKNOWN = new Downtime(0, 0);
+  }
+
+  /**
    * An older server leaves fields out, and its report must still be read to say that it is too old.
    */
   public ServerReport {
     formats = Objects.requireNonNullElse(formats, Formats.UNKNOWN);
+    downtime = Objects.requireNonNullElse(downtime, Downtime.UNKNOWN);
     reach = Objects.requireNonNullElse(reach, Reach.FULL);
     warnings = Objects.requireNonNullElse(warnings, List.of());
   }
@@ -95,6 +108,7 @@ public record ServerReport(
         List.of(),
         Reach.FULL,
         Formats.UNKNOWN,
+Downtime.UNKNOWN,
         null);
   }
 
@@ -184,6 +198,7 @@ public record ServerReport(
         links,
         reach,
         formats,
+downtime,
         settings);
   }
 }

@@ -141,10 +141,12 @@ public final class Replicas {
     ReplicaStatus status;
     List<String> removed;
     List<Member> everyone;
+    ServerReport.Downtime downtime;
     try {
       status = status();
       removed = removedWithSecret();
       everyone = possibleCertificateOwners();
+      downtime = ask(replica -> new ServerReport.Downtime(server.diskEndMillis(), replica.timeMillis() - server.uptimeMillis()));
     } catch (HttpRefusal betweenRuns) {
       return ServerReport.without(self(), "restarting", String.valueOf(betweenRuns.getMessage()));
     }
@@ -199,7 +201,7 @@ public final class Replicas {
                 l -> new ServerReport.Link(l.address(), l.pulling(), l.supplying(), l.lagChanges()))
             .toList(),
         reach(status),
-        new ServerReport.Formats(status.format(), Format.NEWEST),
+        new ServerReport.Formats(status.format(), Format.NEWEST), downtime,
         SettingReport.of(server.config(), server.clusterSettings()));
   }
 

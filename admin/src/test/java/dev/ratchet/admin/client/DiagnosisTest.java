@@ -1,5 +1,7 @@
 package dev.ratchet.admin.client;
 
+import dev.ratchet.platform.Wording;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -129,6 +131,30 @@ final class DiagnosisTest {
         .contains("Version 0.3.0 cannot join", "Upgrade it");
   }
 
+  @Test
+  void serversWhoseDisksAllEndBeforeTheFirstStartWereDownTogether() {
+    long now = System.currentTimeMillis();
+    ServerReport first = down("a1", now - 9_000_000, now - 60_000);
+    ClusterReport cluster = diagnose(first, down("a2", now - 7_200_000, now - 1000));
+    assertThat(cluster.healthy()).isTrue();
+    assertThat(only(cluster).text())
+        .startsWith("All servers were down together")
+        .contains(Wording.time(Instant.ofEpochMilli(now - 7_200_000)));
+
+    assertThat(diagnose(first, down("a2", now - 30_000, now - 1000)).attention())
+        .as("restarted in turn")
+        .isEmpty();
+    assertThat(diagnose(down("a1", 0, now), down("a2", 0, now)).attention()).as("new").isEmpty();
+    assertThat(diagnose(down("a1", 1, 2), down("a2", 1, 2)).attention()).as("long ago").isEmpty();
+  }
+
+  private static ServerReport down(String name, long diskEnd, long start) {
+    return edited(
+        up(name, name.equals("a1") ? "a2" : "a1"),
+        "\"diskEndMillis\":0,\"endMillis\":0",
+        "\"diskEndMillis\":%d,\"endMillis\":%d".formatted(diskEnd, start));
+  }
+
   private static ServerReport edited(ServerReport report, String pattern, String text) {
     String json = new String(Json.write(report), UTF_8).replaceAll(pattern, text);
     return Json.read(ServerReport.class, json.getBytes(UTF_8));
@@ -203,7 +229,7 @@ final class DiagnosisTest {
         none,
         links,
         reach,
-        ServerReport.Formats.UNKNOWN,
+        ServerReport.Formats.UNKNOWN, ServerReport.Downtime.UNKNOWN,
         null);
   }
 }

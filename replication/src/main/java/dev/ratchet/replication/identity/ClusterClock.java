@@ -64,6 +64,10 @@ public final class ClusterClock {
     floorMillis = timeMillis;
   }
 
+  public long floorMillis() {
+    return floorMillis;
+  }
+
   /** The uptime without what a time service has slewed. Every uptime here is one of these. */
   public long steadyMillis() {
     slewedMillis = host.slewedMillis();

@@ -35,7 +35,8 @@ public record TokenReport(List<String> lines, boolean hasSource) {
           "Not seen: a disk that is rolled back without the host's knowledge, as by a storage array or a failover to a ZFS replica. Give the VM a new ID before it starts.");
     } else {
       lines.add(
-          "Every start counts as a possible revert. No restored disk is missed, but after a power cut a server waits for its witnesses and most voters.");
+          "Every start counts as a possible revert, so after a power cut a server waits for its witnesses and most voters.");
+      lines.add("Not seen: all servers' disks rolled back together without the hosts' knowledge, as by a storage array. That looks like a power cut.");
       lines.addAll(steps(guest.hypervisor(), sources.keySet()));
     }
     return new TokenReport(lines, token.hasSource());
