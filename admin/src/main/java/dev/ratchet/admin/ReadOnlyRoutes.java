@@ -98,30 +98,6 @@ record ReadOnlyRoutes(ServedDirectory served) {
     return served.server().handle().orElseThrow(HttpRefusal::notServing).timeMillis();
   }
 
-  /** Saves the {@link Removal} of an enrolment that is about to be deleted. */
-  Object beginRemoval(AdminRequest request) throws IOException {
-    String name = request.body(Enrolled.class).name();
-    return served.read(directory -> {
-      for (Entry entry : Permit.enrolments(directory)) {
-        if (Enrolment.nameOf(entry).equals(name) && !Removal.isOver(entry, nowMillis())) {
-          LDIFAddChangeRecord removal = Removal.of(entry, name.split(Place.CONFLICT_MARK, 2)[0]);
-          save(removal, directory, request);
-          WriteResult result =
-              served
-                  .server()
-                  .writer()
-                  .orElseThrow(HttpRefusal::notServing)
-                  .write(Removal.permitsOf(entry, removal), WriteOptions.NONE, WriteGuard.NONE)
-                  .join();
-          if (!result.saved()) {
-            throw new HttpRefusal(503, result.message());
-          }
-        }
-      }
-      return new Note("Done.");
-    });
-  }
-
   private void save(LDIFAddChangeRecord add, Directory directory, AdminRequest request)
       throws IOException {
     var _ =

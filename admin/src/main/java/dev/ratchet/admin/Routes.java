@@ -213,7 +213,6 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/settings" -> new SettingRoutes(served).change(request);
       case "GET /api/read-only" -> new ReadOnlyRoutes(served).list();
       case "POST /api/read-only" -> new ReadOnlyRoutes(served).enrol(request);
-      case "POST /api/read-only/removal" -> new ReadOnlyRoutes(served).beginRemoval(request);
       case "GET /api/removed" -> orders.removed();
       case "POST /api/readmit" ->
           orders.readmit(request.text("server"), request.text("accept-loss").equals("yes"));

@@ -1,5 +1,11 @@
 package dev.ratchet.readonly;
 
+import com.unboundid.ldap.sdk.controls.AssertionRequestControl;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.DeleteRequest;
+import com.unboundid.ldap.sdk.LDAPConnection;
+import java.util.Optional;
+import java.util.Set;
 import static dev.ratchet.readonly.Hospital.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,7 +104,7 @@ final class PermitsTest {
   }
 
   @Test
-  void aRemovalWaitsNoMoreForAServerThatIsBackWithANewCredential() throws Exception {
+  void aDeletedEnrolmentIsAwaitedUntilItsServerIsBackWithANewCredential() throws Exception {
     try (Machine clinic = hospital.addClinic("east", List.of());
         Machine clone = hospital.new Machine("east-twin", clinic.credentials, List.of())) {
       clone.start();
@@ -109,18 +115,14 @@ final class PermitsTest {
       clone.stop();
       clinic.stop();
       Machine hub = hospital.hub();
-      var old = hub.directory().get(Enrolment.dnOf("east"));
-      var removal = Removal.of(old, "east");
-      hub.write(removal.toLDIF());
-      var writer = hub.server().writer().orElseThrow();
-      eventually(() ->
-          assertThat(
-                  writer
-                      .write(Removal.permitsOf(old, removal), WriteOptions.NONE, WriteGuard.NONE)
-                      .join()
-                      .saved())
-              .isTrue());
-      hub.write("dn: " + old.dn(), "changetype: delete");
+      try (LDAPConnection admin = hub.connectAs("admin")) {
+        DeleteRequest refused = new DeleteRequest(Enrolment.dnOf("east").toString());
+        refused.addControl(new AssertionRequestControl("(cn=west)"));
+        assertThat(Hospital.onceTaken(() -> admin.delete(refused))).isEqualTo(ResultCode.ASSERTION_FAILED);
+      }
+      assertThat(removalsOf("east")).isEmpty();
+      hub.write("dn: " + Enrolment.dnOf("east"), "changetype: delete");
+      assertThat(removalsOf("east")).containsExactly(Set.of(clinic.address(), clone.address()));
 
       NewEnrolment anew = hospital.newEnrolment("east");
       hub.write(anew.entry(List.of()).toLDIF());
@@ -129,9 +131,16 @@ final class PermitsTest {
           anew.credential(hub.directory()).text());
       clinic.start();
       eventually(() ->
-          assertThat(Permit.latestIn(hub.directory().get(Dn.of(removal.getDN()))))
-              .containsOnlyKeys(clone.address()));
+          assertThat(removalsOf("east")).containsExactly(Set.of(clone.address())));
     }
+  }
+
+  /** The addresses that each waits for. */
+  private static List<Set<String>> removalsOf(String name) {
+    return Permit.enrolments(hospital.hub().directory()).stream()
+        .filter(entry -> Removal.nameRemovedBy(Enrolment.nameOf(entry)).equals(Optional.of(name)))
+        .map(entry -> Permit.latestIn(entry).keySet())
+        .toList();
   }
 
   @Test

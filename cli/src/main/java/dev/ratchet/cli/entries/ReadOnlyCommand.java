@@ -1,5 +1,7 @@
 package dev.ratchet.cli.entries;
 
+import dev.ratchet.model.Format;
+import dev.ratchet.admin.api.ServerReport;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldif.LDIFDeleteChangeRecord;
@@ -176,11 +178,14 @@ public final class ReadOnlyCommand {
       endRemovals(named, session);
       return 0;
     }
+    if (!gone && session.get("status", ServerReport.class).formats().newest() < Format.SIXTH) {
+      throw new IOException("an older release would not wait for it; name an upgraded server with --server");
+    }
     for (String enrolment : named.entries(session, named::means)) {
-      if (!gone) {
-        var _ = session.post("read-only/removal", new Enrolled(enrolment, List.of()), Note.class);
-      }
       session.save(new LDIFDeleteChangeRecord(named.dnOf(enrolment)));
+    }
+    if (gone) {
+      deleteRemovals(named, session);
     }
     Map<Member, String> doubts = Everywhere.awaitFullServers(session);
     doubts.values().removeIf(String::isEmpty);
@@ -201,13 +206,17 @@ public final class ReadOnlyCommand {
 
   /** The name may have been added again since, and that server is not the one that is gone. */
   private static void endRemovals(Named named, OneServer.Session session) throws IOException {
-    for (String removal : named.removals(session)) {
-      session.save(new LDIFDeleteChangeRecord(named.dnOf(removal)));
-    }
+    deleteRemovals(named, session);
     System.out.printf("Nothing waits any more for the %s that was removed earlier.%n", named.name);
     if (!named.enrolments(session).isEmpty()) {
       System.out.printf(
           "The %s that is enrolled now stays. To remove it too, run this again.%n", named.name);
+    }
+  }
+
+  private static void deleteRemovals(Named named, OneServer.Session session) throws IOException {
+    for (String removal : named.removals(session)) {
+      session.save(new LDIFDeleteChangeRecord(named.dnOf(removal)));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.ratchet.readonly.source;
 
+import dev.ratchet.security.EnrolmentRemovals;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Enrolment(long id, String name, String certificate, String sourceKey) {
   public static final String CLASS = Configuration.ENROLMENT_CLASS;
-  public static final String CERTIFICATE = "ratchetFollowerCertificate";
-  public static final String SOURCE_KEY = "ratchetSourceKey";
+  public static final String CERTIFICATE = EnrolmentRemovals.CERTIFICATE;
+  public static final String SOURCE_KEY = EnrolmentRemovals.SOURCE_KEY;
 
   /** Throws {@link IllegalArgumentException} unless the name is usable. */
   public static Dn dnOf(String name) {
@@ -42,7 +43,7 @@ public record Enrolment(long id, String name, String certificate, String sourceK
   }
 
   public static String nameOf(Entry enrolment) {
-    return new String(enrolment.dn().rdn().avas().getFirst().value(), UTF_8);
+    return EnrolmentRemovals.nameOf(enrolment);
   }
 
   static String certificateOf(Entry enrolment) {

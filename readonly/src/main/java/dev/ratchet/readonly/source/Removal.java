@@ -1,5 +1,6 @@
 package dev.ratchet.readonly.source;
 
+import dev.ratchet.security.EnrolmentRemovals;
 import com.unboundid.ldif.LDIFAddChangeRecord;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
@@ -19,34 +20,12 @@ import java.util.UUID;
  * servers. No credential can have its name.
  */
 public final class Removal {
-  private static final String MARK = " removed as ";
-
   private Removal() {}
 
   /** Empty unless {@code entryName} is that of a removal. */
   public static Optional<String> nameRemovedBy(String entryName) {
-    int end = entryName.indexOf(MARK);
+    int end = entryName.indexOf(EnrolmentRemovals.MARK);
     return end < 0 ? Optional.empty() : Optional.of(entryName.substring(0, end));
-  }
-
-  /** To be saved before the enrolment is deleted, and followed by {@link #permitsOf}. */
-  public static LDIFAddChangeRecord of(Entry enrolment, String name) {
-    var entry =
-        new com.unboundid.ldap.sdk.Entry(
-            Enrolment.dnOf(name)
-                .parent()
-                .child(Rdn.of(Types.CN, name + MARK + UUID.randomUUID()))
-                .toString());
-    entry.addAttribute("objectClass", Enrolment.CLASS);
-    entry.addAttribute(Enrolment.CERTIFICATE, Enrolment.certificateOf(enrolment));
-    entry.addAttribute(Enrolment.SOURCE_KEY, "none");
-    return new LDIFAddChangeRecord(entry);
-  }
-
-  /** No client may write permits, so this is the server's own write. */
-  public static ParsedWrite permitsOf(Entry enrolment, LDIFAddChangeRecord removal) {
-    return new ParsedWrite.Modify(
-        Dn.of(removal.getDN()), List.of(Permits.mod(Mod.Kind.ADD, Permit.allIn(enrolment))));
   }
 
   /** Whether no server can be serving by any permit of the entry. */
