@@ -44,4 +44,13 @@ Scale, SASL and TLS, imports, `follow`, client recipes, whole restores, `fork`, 
 | The fixes of 71031850 and of [a dropped server](bugs/restarted-server-that-misses-two-of-six-stays-busy.md) | 10,000 from 72000000 | 72006948 is stuck on a disk from before a `reopen`, with or without them. In 72004785 a server stops showing an undelete that only an expired clone holds. `ReadsMoveForward` excuses that, and `ServersReidentify` does not. |
 | `bb83c8b1`, with the same core | 35,000 from 72100000 | In 72116328 a server takes the time from one whose pause no clock showed. 72128177 is an unseen revert in a split site. 72134900 is stuck after a `reopen`: the others keep failing to copy a server that waits at its gate. All three also fail on `37e5c204`. |
 
-The failures that are left are in the [known issues](../docs/known-issues.md). 71031850 [has since been fixed](bugs/two-servers-without-the-time-wait-for-a-mount.md), and 71050018 [traced](bugs/stalling-disks-keep-changing-the-lists.md).
+A model traced them all again for 0.8.0.
+
+| Seeds | Outcome |
+|---|---|
+| The seven that are stuck after a `reopen`, with 73106746 | Each ends with a disk from the history that was given up. That is [fixed](reopened-histories.md). |
+| 71115511 and 72116328 | [No rule can tell](bugs/write-after-a-hidden-pause-is-dated-early.md) them from a wrong clock. |
+| 72004785 | The checker asked too much. No client had seen that undelete, and a gate rightly skips an expired clone. Both checkers now share that excuse. |
+| 72128177 | A voter of the split site was reverted unseen, and forgot a new set of voters. That is [the stated limit](unseen-revert-and-rescues.md#a-server-of-the-site-itself-no-fix), of which the checker knew only the lists of members. |
+
+The last four pass on 0.7.0 with the new checkers. 71031850 [has since been fixed](bugs/two-servers-without-the-time-wait-for-a-mount.md), and 71050018 [traced](bugs/stalling-disks-keep-changing-the-lists.md).

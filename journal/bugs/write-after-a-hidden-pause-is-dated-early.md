@@ -1,16 +1,24 @@
-# A write just after a pause that no clock shows is dated early
+# A write just after a pause that no clock shows was dated early
 
 **Found by** random seeds, once a model had made them judge dates. Seed 1878 dated a write 2.8 s early. It has not been shown on real servers.
 
-**How it showed.** A server is paused, and both its uptime and its wall clock miss the pause. Its next writes bear a date that is early by the length of the pause.
-Such a write can lose to an earlier one that its server had not seen.
+**How it showed.** A server is paused, and both its uptime and its wall clock miss the pause. Its next writes bore a date that was early by the length of the pause, and could lose to an earlier write that it had not seen.
 
-**Cause.** A server keeps the cluster's time against its uptime, and asks each peer for the time every 2 s. Nothing tells it to ask sooner.
+**Cause.** A server keeps the cluster's time against its uptime, and asks each peer for the time only every 2 s.
 
-**No fix.** The machine holds no evidence of the pause, so only a peer can tell it.
+**Fix.** We had written that there is none, since a witness cannot tell an early date from a delayed change. But the origin can: a confirmation only ever arrives late, so one whose time is *ahead* proves that the origin is behind.
+Each confirmation now carries its sender's time, in 6 bytes. On a leap of over 250 ms the origin answers timeLimitExceeded (3) to every write that is still open, and asks its peers for the time at once. A clock that is a tenth slow loses 200 ms between two questions, so it causes no leap.
 
-- A write could wait for a fresh reading from a peer. That adds a round trip to every write.
-- A witness could refuse a change whose date is too early. A refusal after the journal has the change is a new step in the protocol, and a delayed change looks the same.
-- Asking more often shortens the window, and never closes it.
+| Tried or weighed | Outcome |
+|---|---|
+| Compare with the origin's own time alone | Two neighbours can differ by under a second for a whole cut, and every write of one would then be unknown. So it must also have leapt ahead of that peer's last answer. |
+| Take the time from the confirmation | While the time is being set back, two busy servers would raise each other for ever. |
+| Only that rule | The new test still failed. The paused server answered a waiting question first, and its peer took the early time, since a step back of under a second needed no evidence. It now needs the same as a longer one. |
 
-**Test.** `ClockHistoriesTest.aWriteJustAfterAPauseThatNoClockShowsIsDatedEarly` expects the check to fail.
+**What no rule can end.** A witness that has lost the time too cannot tell. In the seeds 71115511 and 72116328 of 0.7.0, a server starts with only the paused one to ask, so there is no second peer whose time it could prefer.
+Its own clock is 5 s ahead of what it is told. That is also what it sees when its own clock is wrong, and then it must take its peer's time.
+Its journal's last date plus its uptime would prove the pause in those two seeds. But that date may come from a run that had a fast clock and no cluster time, and it proves nothing about the time while the server was off.
+
+The checker used to excuse every write of a paused server until the cluster had settled. It now excuses a write, on any server, only if a peer that synced it was behind or lacked the time. Both seeds pass on 0.7.0 under that rule.
+
+**Tests.** `ClockHistoriesTest.noWriteThatAHiddenPauseHasDatedEarlyIsAcknowledged`, which `BrokenSilenceRulesTest` shows to fail without the rule, and `aServerThatStartsWithOnlyAPausedOneToAskTakesItsTime` for the limit.

@@ -1,14 +1,12 @@
 package dev.ratchet.readonly;
 
-import com.unboundid.ldap.sdk.controls.AssertionRequestControl;
-import com.unboundid.ldap.sdk.ResultCode;
-import com.unboundid.ldap.sdk.DeleteRequest;
-import com.unboundid.ldap.sdk.LDAPConnection;
-import java.util.Optional;
-import java.util.Set;
 import static dev.ratchet.readonly.Hospital.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.DeleteRequest;
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.controls.AssertionRequestControl;
 import dev.ratchet.model.Format;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.follower.FollowerState;
@@ -17,7 +15,6 @@ import dev.ratchet.readonly.source.Enrolment;
 import dev.ratchet.readonly.source.KnownFollowers;
 import dev.ratchet.readonly.source.NewEnrolment;
 import dev.ratchet.readonly.source.Removal;
-import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.server.Permit;
 import dev.ratchet.write.request.Mod;
@@ -28,6 +25,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -118,7 +117,8 @@ final class PermitsTest {
       try (LDAPConnection admin = hub.connectAs("admin")) {
         DeleteRequest refused = new DeleteRequest(Enrolment.dnOf("east").toString());
         refused.addControl(new AssertionRequestControl("(cn=west)"));
-        assertThat(Hospital.onceTaken(() -> admin.delete(refused))).isEqualTo(ResultCode.ASSERTION_FAILED);
+        assertThat(Hospital.onceTaken(() -> admin.delete(refused)))
+            .isEqualTo(ResultCode.ASSERTION_FAILED);
       }
       assertThat(removalsOf("east")).isEmpty();
       hub.write("dn: " + Enrolment.dnOf("east"), "changetype: delete");
@@ -130,8 +130,7 @@ final class PermitsTest {
           clinic.credentials.resolve(Credential.FILE_NAME),
           anew.credential(hub.directory()).text());
       clinic.start();
-      eventually(() ->
-          assertThat(removalsOf("east")).containsExactly(Set.of(clone.address())));
+      eventually(() -> assertThat(removalsOf("east")).containsExactly(Set.of(clone.address())));
     }
   }
 

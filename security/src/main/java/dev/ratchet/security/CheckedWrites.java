@@ -79,11 +79,13 @@ public final class CheckedWrites {
   /** The {@link Route.End}. A command that has a name writes a copy. */
   CompletableFuture<WriteResult> make(Caller caller, ParsedWrite update, WriteOptions options) {
     return EnrolmentRemovals.mayConcern(update) && callers.rights(caller).administrator()
-        ? new EnrolmentRemovals(directory, writer).around(update.dn(), () -> makeAlone(caller, update, options))
+        ? new EnrolmentRemovals(directory, writer)
+            .around(update.dn(), () -> makeAlone(caller, update, options))
         : makeAlone(caller, update, options);
   }
 
-  private CompletableFuture<WriteResult> makeAlone(Caller caller, ParsedWrite update, WriteOptions options) {
+  private CompletableFuture<WriteResult> makeAlone(
+      Caller caller, ParsedWrite update, WriteOptions options) {
     String command = options.command().name();
     return command.isEmpty()
         ? write(caller, update, options)

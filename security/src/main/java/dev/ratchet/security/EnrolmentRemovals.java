@@ -12,20 +12,16 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Configuration;
-import dev.ratchet.write.request.WriteGuard;
-import dev.ratchet.write.request.WriteOptions;
-import dev.ratchet.write.request.WriteResult;
 import dev.ratchet.write.Writer;
 import dev.ratchet.write.request.Mod;
 import dev.ratchet.write.request.ParsedWrite;
-import java.nio.ByteBuffer;
+import dev.ratchet.write.request.WriteGuard;
+import dev.ratchet.write.request.WriteOptions;
+import dev.ratchet.write.request.WriteResult;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /**
  * A read-only server that is cut off goes on serving after its enrolment is deleted. So its permits
@@ -53,7 +49,8 @@ public final class EnrolmentRemovals {
   }
 
   /** Makes an administrator's delete. If that is refused, the removal is taken back. */
-  CompletableFuture<WriteResult> around(Dn deleted, Supplier<CompletableFuture<WriteResult>> delete) {
+  CompletableFuture<WriteResult> around(
+      Dn deleted, Supplier<CompletableFuture<WriteResult>> delete) {
     if (!(directory.get(deleted) instanceof Entry enrolment) || !needsRemoval(enrolment)) {
       return delete.get();
     }
@@ -94,7 +91,8 @@ public final class EnrolmentRemovals {
   }
 
   private Mod text(String attribute, String value) {
-    return new Mod(Mod.Kind.ADD, directory.schema().attr(attribute), List.of(value.getBytes(UTF_8)));
+    return new Mod(
+        Mod.Kind.ADD, directory.schema().attr(attribute), List.of(value.getBytes(UTF_8)));
   }
 
   public static String nameOf(Entry enrolment) {

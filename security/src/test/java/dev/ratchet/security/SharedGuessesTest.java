@@ -1,7 +1,5 @@
 package dev.ratchet.security;
 
-import org.junit.jupiter.api.Timeout;
-import java.time.Duration;
 import static dev.ratchet.write.fixture.WritableStore.ADMIN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.CAT;
@@ -18,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -85,14 +84,16 @@ class SharedGuessesTest extends TwoServers {
 
   @Test
   @Timeout(60)
-void aLockoutIsSavedWithoutASiteThatStaysSilent() throws InterruptedException {
+  void aLockoutIsSavedWithoutASiteThatStaysSilent() throws InterruptedException {
     server.core.otherSites = other.core;
     server.core.caughtUp = CompletableFuture.completedFuture(false);
     server.guess(BOB, 20);
     Thread.sleep(1200);
-assertThat(server.values(BOB, "pwdAccountLockedTime")).isEmpty();
+    assertThat(server.values(BOB, "pwdAccountLockedTime")).isEmpty();
     pass(3000);
-    while (server.values(BOB, "pwdAccountLockedTime").isEmpty()) { Thread.sleep(5); }
+    while (server.values(BOB, "pwdAccountLockedTime").isEmpty()) {
+      Thread.sleep(5);
+    }
   }
 
   @Test

@@ -1,8 +1,8 @@
 package dev.ratchet.security;
 
-import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.CAT;
+import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,7 +34,8 @@ class UnknownTimeTest extends TimedGroupServers {
   @Test
   void soDoesAnAccountWhosePolicyComesFromAMembershipThatEnds() {
     edit(server, add(CAT), end(1, CAT));
-    server.save("dn: cn=strict,cn=config|objectClass: ratchetPolicy|pwdMaxFailure: 5|member: " + NURSES);
+    server.save(
+        "dn: cn=strict,cn=config|objectClass: ratchetPolicy|pwdMaxFailure: 5|member: " + NURSES);
     assertThat(server.signsIn(CAT, "pw")).isTrue();
     server.core.knowsTime = false;
     server.directory.published().knowsTime = server.core::knowsTime;

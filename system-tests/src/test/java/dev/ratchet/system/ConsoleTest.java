@@ -513,7 +513,8 @@ class ConsoleTest {
                   List.of(),
                   List.of(new ServerReport.Link(supplier, true, true, 0)),
                   Reach.FULL,
-                  ServerReport.Formats.UNKNOWN, ServerReport.Downtime.UNKNOWN,
+                  ServerReport.Formats.UNKNOWN,
+                  ServerReport.Downtime.UNKNOWN,
                   null));
     }
     return Diagnosis.of(servers, new RosterReport(List.of(), List.of(), 0, List.of()));

@@ -64,7 +64,8 @@ public record ServerReport(
   /**
    * The time before this process, by the cluster's clock.
    *
-   * @param diskEndMillis of the last change on the disk that it found, or 0 if no cluster had used that
+   * @param diskEndMillis of the last change on the disk that it found, or 0 if no cluster had used
+   *     that
    * @param endMillis its start
    */
   public record Downtime(long diskEndMillis, long endMillis) {
@@ -108,7 +109,7 @@ public record ServerReport(
         List.of(),
         Reach.FULL,
         Formats.UNKNOWN,
-Downtime.UNKNOWN,
+        Downtime.UNKNOWN,
         null);
   }
 
@@ -198,7 +199,7 @@ Downtime.UNKNOWN,
         links,
         reach,
         formats,
-downtime,
+        downtime,
         settings);
   }
 }

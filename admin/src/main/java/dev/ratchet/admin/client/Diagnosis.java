@@ -49,7 +49,8 @@ public final class Diagnosis {
     servers.stream().filter(ServerReport::answered).forEach(diagnosis::examine);
     diagnosis.findOldSecrets(roster);
     diagnosis.findMixedVersions();
-    Outage.of(servers, System.currentTimeMillis()).ifPresent(text -> diagnosis.add("note", List.of(), text));
+    Outage.of(servers, System.currentTimeMillis())
+        .ifPresent(text -> diagnosis.add("note", List.of(), text));
     SettingDifferences.find(
         servers, (server, text) -> diagnosis.add("note", List.of(server), text));
     if (roster.conflicts() > 0) {

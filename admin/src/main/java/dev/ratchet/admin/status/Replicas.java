@@ -146,7 +146,10 @@ public final class Replicas {
       status = status();
       removed = removedWithSecret();
       everyone = possibleCertificateOwners();
-      downtime = ask(replica -> new ServerReport.Downtime(server.diskEndMillis(), replica.timeMillis() - server.uptimeMillis()));
+      downtime =
+          ask(replica ->
+              new ServerReport.Downtime(
+                  server.diskEndMillis(), replica.timeMillis() - server.uptimeMillis()));
     } catch (HttpRefusal betweenRuns) {
       return ServerReport.without(self(), "restarting", String.valueOf(betweenRuns.getMessage()));
     }
@@ -201,7 +204,8 @@ public final class Replicas {
                 l -> new ServerReport.Link(l.address(), l.pulling(), l.supplying(), l.lagChanges()))
             .toList(),
         reach(status),
-        new ServerReport.Formats(status.format(), Format.NEWEST), downtime,
+        new ServerReport.Formats(status.format(), Format.NEWEST),
+        downtime,
         SettingReport.of(server.config(), server.clusterSettings()));
   }
 

@@ -1,7 +1,5 @@
 package dev.ratchet.admin.client;
 
-import dev.ratchet.platform.Wording;
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +10,8 @@ import dev.ratchet.admin.api.Reach;
 import dev.ratchet.admin.api.RosterReport;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.platform.Json;
+import dev.ratchet.platform.Wording;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -229,7 +229,8 @@ final class DiagnosisTest {
         none,
         links,
         reach,
-        ServerReport.Formats.UNKNOWN, ServerReport.Downtime.UNKNOWN,
+        ServerReport.Formats.UNKNOWN,
+        ServerReport.Downtime.UNKNOWN,
         null);
   }
 }

@@ -1,20 +1,19 @@
 package dev.ratchet.cli.entries;
 
-import dev.ratchet.model.Format;
-import dev.ratchet.admin.api.ServerReport;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldif.LDIFDeleteChangeRecord;
 import com.unboundid.ldif.LDIFModifyChangeRecord;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.EntryView;
-import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ReadOnlyReport.Enrolled;
 import dev.ratchet.admin.api.ReadOnlyReport.Listing;
+import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.ReadOnlySurvey;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.directory.tree.Place;
+import dev.ratchet.model.Format;
 import dev.ratchet.platform.Cleanup;
 import dev.ratchet.platform.PrivateFiles;
 import dev.ratchet.platform.Wording;
@@ -179,7 +178,8 @@ public final class ReadOnlyCommand {
       return 0;
     }
     if (!gone && session.get("status", ServerReport.class).formats().newest() < Format.SIXTH) {
-      throw new IOException("an older release would not wait for it; name an upgraded server with --server");
+      throw new IOException(
+          "an older release would not wait for it; name an upgraded server with --server");
     }
     for (String enrolment : named.entries(session, named::means)) {
       session.save(new LDIFDeleteChangeRecord(named.dnOf(enrolment)));

@@ -1,6 +1,9 @@
 package dev.ratchet.directory.entry;
 
-/** Other work on an entry, or the lack of the time, keeps a request from being answered for now. Nothing has been written. */
+/**
+ * Other work on an entry, or the lack of the time, keeps a request from being answered for now.
+ * Nothing has been written.
+ */
 public final class BusyEntryException extends RuntimeException {
   public static final String BEING_DELETED =
       "a tree delete has yet to give up that name; try again";

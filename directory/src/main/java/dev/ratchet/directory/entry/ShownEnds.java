@@ -1,12 +1,11 @@
 package dev.ratchet.directory.entry;
 
-import dev.ratchet.schema.Times;
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.published.TimedGroups;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.EntryState;
 import dev.ratchet.state.GroupEnds;
@@ -24,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

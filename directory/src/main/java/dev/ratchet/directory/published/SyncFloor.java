@@ -16,7 +16,8 @@ import java.util.function.LongSupplier;
  *
  * @param usnOffset added to each USN that clients see. A re-seed brings another server's numbering,
  *     and this lifts it above all that the old store showed.
- * @param seededSeconds when the last re-seed brought its changes here, or guessed dates were settled
+ * @param seededSeconds when the last re-seed brought its changes here, or guessed dates were
+ *     settled
  * @param groupsUsn the last batch that may have changed the member list of any group, or any value
  *     that names an entry
  * @param groupsSeconds when that batch arrived
@@ -24,7 +25,8 @@ import java.util.function.LongSupplier;
  * @param orphansSeconds when that batch arrived
  * @param displacedUsn the last batch that showed an entry under another name without renaming it,
  *     and did not date those below it
- * @param timeLapses rises with the first batch that is dated by a guess, and again with the next that is not
+ * @param timeLapses rises with the first batch that is dated by a guess, and again with the next
+ *     that is not
  */
 public record SyncFloor(
     long usnOffset,
@@ -33,7 +35,8 @@ public record SyncFloor(
     long groupsSeconds,
     long orphansUsn,
     long orphansSeconds,
-    long displacedUsn, long timeLapses) {
+    long displacedUsn,
+    long timeLapses) {
   public SyncFloor(long usnOffset, long seededSeconds, long groupsUsn, long groupsSeconds) {
     this(usnOffset, seededSeconds, groupsUsn, groupsSeconds, 0, 0, 0, 0);
   }
@@ -65,14 +68,15 @@ public record SyncFloor(
         next.getAsLong(),
         next.getAsLong(),
         next.getAsLong(),
-        next.getAsLong(), next.getAsLong());
+        next.getAsLong(),
+        next.getAsLong());
   }
 
   public byte[] encode() {
     ByteWriter out = new ByteWriter().varLong(usnOffset).varLong(seededSeconds);
     out.varLong(groupsUsn).varLong(groupsSeconds);
     out.varLong(orphansUsn).varLong(orphansSeconds).varLong(displacedUsn);
-return out.varLong(timeLapses).toArray();
+    return out.varLong(timeLapses).toArray();
   }
 
   public void save(KeyValueBatch batch) {
@@ -87,7 +91,8 @@ return out.varLong(timeLapses).toArray();
         Math.max(groupsSeconds, other.groupsSeconds),
         Math.max(orphansUsn, other.orphansUsn),
         Math.max(orphansSeconds, other.orphansSeconds),
-        Math.max(displacedUsn, other.displacedUsn), Math.max(timeLapses, other.timeLapses));
+        Math.max(displacedUsn, other.displacedUsn),
+        Math.max(timeLapses, other.timeLapses));
   }
 
   /** The USN that clients see for a position in the journal. */

@@ -1,9 +1,9 @@
 package dev.ratchet.ldap.operation;
 
-import dev.ratchet.directory.entry.Timeless;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.BusyEntryException;
+import dev.ratchet.directory.entry.Timeless;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.serving.ServingRun;

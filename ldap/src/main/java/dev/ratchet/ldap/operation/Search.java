@@ -1,6 +1,5 @@
 package dev.ratchet.ldap.operation;
 
-import dev.ratchet.directory.entry.Timeless;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -8,6 +7,7 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.Timeless;
 import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;

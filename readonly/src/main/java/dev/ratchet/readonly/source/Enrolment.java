@@ -1,13 +1,12 @@
 package dev.ratchet.readonly.source;
 
-import dev.ratchet.security.EnrolmentRemovals;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.security.EnrolmentRemovals;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.state.AttributeState;
 import dev.ratchet.state.EntryState;

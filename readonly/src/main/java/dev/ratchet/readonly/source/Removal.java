@@ -1,18 +1,13 @@
 package dev.ratchet.readonly.source;
 
-import dev.ratchet.security.EnrolmentRemovals;
-import com.unboundid.ldif.LDIFAddChangeRecord;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.schema.Dn;
-import dev.ratchet.schema.Rdn;
-import dev.ratchet.schema.Types;
+import dev.ratchet.security.EnrolmentRemovals;
 import dev.ratchet.server.Permit;
 import dev.ratchet.write.request.Mod;
 import dev.ratchet.write.request.ParsedWrite;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 
 /**
  * An entry that keeps a deleted enrolment's permits, each until its server confirms that it has

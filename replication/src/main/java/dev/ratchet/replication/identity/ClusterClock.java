@@ -29,6 +29,9 @@ public final class ClusterClock {
   /** Clocks that differ by less are left alone. */
   private static final long SLACK_MILLIS = 10;
 
+  /** A clock that is a tenth slow loses less between two questions. */
+  private static final long LEAP_MILLIS = ASK_MILLIS / 8;
+
   /**
    * The cluster's time as a server holds it.
    *
@@ -50,6 +53,11 @@ public final class ClusterClock {
 
   /** What the peers hold under this server's serial. */
   private final Map<String, Heard> equalSerials = new HashMap<>();
+
+  /** What each peer held when it last answered. */
+  private final Map<String, Heard> peersTimes = new HashMap<>();
+
+  private long leaps;
 
   /** Zero while the time comes from the site's clocks alone. */
   private long serial;
@@ -130,6 +138,12 @@ public final class ClusterClock {
   /** A peer held this between the two uptimes. */
   public void heard(String peer, Held held, long askedAt, long now, Collection<String> voters) {
     ClockReading theirs = ClockReading.between(held.leastMillis, held.mostMillis, askedAt, now);
+    // A new peer with an older measurement may not have heard that the time went back.
+    if (notesLeap(peer, held.leastMillis, now)
+        && (held.serial == serial || peersTimes.containsKey(peer))) {
+      time = theirs;
+    }
+    peersTimes.put(peer, new Heard(theirs, now));
     if (held.serial > serial) {
       take(theirs, now, voters);
       serial = held.serial;
@@ -139,6 +153,40 @@ public final class ClusterClock {
       equalSerials.put(peer, new Heard(theirs, now));
       reconcile(mine, theirs, now);
     }
+  }
+
+  /** The least that the time is at an uptime, for a confirmation. It is 0 if it is not known. */
+  public long leastMillis(long uptimeMillis) {
+    ClockReading bounds = time;
+    return bounds == null ? 0 : uptimeMillis - slewedMillis + bounds.least();
+  }
+
+  /**
+   * Takes a time that a peer has passed by now. Returns whether that has leapt ahead of both this
+   * server's time and the peer's last answer, as after a pause that no clock here shows. A steady
+   * difference is no leap, or it could spoil every write of a long cut.
+   */
+  public boolean notesLeap(String peer, long leastMillis, long now) {
+    if (!(current(now) instanceof ClockReading mine)) {
+      return false;
+    }
+    long most =
+        peersTimes.get(peer) instanceof Heard last && now - last.heardAt <= FRESH_MILLIS
+            ? Math.max(mine.most(), last.reading.most())
+            : mine.most();
+    if (leastMillis - now - most <= LEAP_MILLIS) {
+      return false;
+    }
+    leaps++;
+    // They were measured against an uptime that has lost time since.
+    clocks.clear();
+    equalSerials.clear();
+    return true;
+  }
+
+  /** Rises whenever the writes so far may have been dated early. */
+  public long leaps() {
+    return leaps;
   }
 
   /**
@@ -167,6 +215,7 @@ public final class ClusterClock {
    */
   public void measure(long now, Collection<String> voters, Collection<String> site) {
     clocks.values().removeIf(heard -> now - heard.heardAt > FRESH_MILLIS);
+    peersTimes.values().removeIf(heard -> now - heard.heardAt > FRESH_MILLIS);
     List<ClockReading> read = readings(voters, now);
     if (ClockReading.median(read, voters.size(), TOLERANCE_MILLIS) instanceof ClockReading median) {
       // A voter that was not read may still agree with the time that is held.
@@ -188,11 +237,11 @@ public final class ClusterClock {
   private void take(ClockReading next, long now, Collection<String> voters) {
     // Safety rule: one-time.
     ClockReading mine = serial == 0 ? null : current(now);
+    long near = goesBack(next, now) ? TOLERANCE_MILLIS : LEAP_MILLIS;
     boolean stays =
         mine != null
-            && goesBack(next, now)
-            && readings(voters, now).stream()
-                .anyMatch(voter -> voter.isWithin(TOLERANCE_MILLIS, mine));
+            && next.lagBehind(mine) > LEAP_MILLIS
+            && readings(voters, now).stream().anyMatch(voter -> voter.isWithin(near, mine));
     time = stays ? mine : next.narrowedBy(mine);
   }
 

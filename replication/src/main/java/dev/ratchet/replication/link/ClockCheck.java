@@ -4,6 +4,7 @@ import dev.ratchet.replication.identity.ClusterClock;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.wire.Message;
 import dev.ratchet.replication.wire.Message.ClusterTime;
 import dev.ratchet.replication.wire.Message.TimeAsk;
 import dev.ratchet.replication.wire.Message.TimeReply;
@@ -17,6 +18,7 @@ final class ClockCheck {
   private final Peers peers;
   private final ClusterClock clock;
   private long askAt;
+  private long askedAfterLeaps;
   private boolean heard;
   private boolean reportedWrong;
   private boolean reportedUnknown;
@@ -35,7 +37,8 @@ final class ClockCheck {
       heard = false;
       measure(now);
     }
-    if (self.now() >= askAt || peers.clock().hasThawed()) {
+    if (self.now() >= askAt || peers.clock().hasThawed() || clock.leaps() > askedAfterLeaps) {
+      askedAfterLeaps = clock.leaps();
       askAt = self.now() + ClusterClock.ASK_MILLIS;
       peers.all().forEach(this::ask);
       report();
@@ -68,6 +71,12 @@ final class ClockCheck {
     peer.timed(Math.max(0, now - reply.askedAt()));
     clock.heard(peer.address(), reply.timeMillis(), reply.askedAt(), now);
     heard = true;
+  }
+
+  /** Only a peer can show a pause that none of this machine's clocks does. */
+  void received(Peer peer, Message.Ack ack) {
+    // Safety rule: confirm-with-time.
+    clock.notesLeap(peer.address(), ack.timeMillis(), self.now() - clock.slewedMillis());
   }
 
   private void measure(long now) {

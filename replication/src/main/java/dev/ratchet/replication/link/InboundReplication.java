@@ -443,7 +443,8 @@ public final class InboundReplication {
               confirmedUsn,
               stream,
               takenWeight,
-              lagging ? vector.headsSince(headsTick) : List.of()));
+              lagging ? vector.headsSince(headsTick) : List.of(),
+              self.clock().leastMillis(self.now())));
       headsTick = lagging ? vector.tick() : headsTick;
       reportedUsn = confirmedUsn;
       reportedAt = self.now();

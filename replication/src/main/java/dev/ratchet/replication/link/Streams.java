@@ -91,7 +91,10 @@ public final class Streams {
       case Want want -> peer.wanted(want);
       case Pull pull -> start(peer, pull);
       case Stop stop -> peer.outbound().received(stop);
-      case Ack ack -> peer.outbound().received(ack);
+      case Ack ack -> {
+        clocks.received(peer, ack);
+        peer.outbound().received(ack);
+      }
       case Changes changes -> peer.inbound().received(changes);
 
       case Behind behind -> peer.inbound().received(behind);

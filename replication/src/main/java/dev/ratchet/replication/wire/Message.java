@@ -385,8 +385,10 @@ public sealed interface Message {
    * @param heldUsn the sender's durable vector entry for the receiver's run
    * @param takenWeight of all the stream's changes that the sender is done with
    * @param heads what the sender got elsewhere meanwhile, so that a lagging stream can skip it
+   * @param timeMillis the least that the cluster's time is at the sender, or 0. It needs format 6
    */
-  record Ack(long heldUsn, int stream, long takenWeight, List<Position> heads) implements Message {}
+  record Ack(long heldUsn, int stream, long takenWeight, List<Position> heads, long timeMillis)
+      implements Message {}
 
   /**
    * Ends a stream that needs a bulk slot.

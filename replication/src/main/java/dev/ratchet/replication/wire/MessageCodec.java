@@ -152,12 +152,13 @@ public final class MessageCodec {
         out.varLong(m.untilUsn()).varLong(m.remaining()).varLong(m.durableUsn()).flag(m.urgent());
         out.list(m.note(), Position::write);
       }
-      case Ack m ->
-          out.unsignedByte(8)
-              .varLong(m.heldUsn())
-              .varLong(m.stream())
-              .varLong(m.takenWeight())
-              .list(m.heads(), Position::write);
+      case Ack m -> {
+        out.unsignedByte(8).varLong(m.heldUsn()).varLong(m.stream()).varLong(m.takenWeight());
+        out.list(m.heads(), Position::write);
+        if (format >= Format.SIXTH) {
+          out.signedVarLong(m.timeMillis());
+        }
+      }
       case Behind m ->
           out.unsignedByte(9)
               .varLong(m.stream())
@@ -262,7 +263,13 @@ public final class MessageCodec {
               in.varLong(),
               in.flag(),
               positions(in));
-      case 8 -> new Ack(in.varLong(), in.varInt(), in.varLong(), positions(in));
+      case 8 ->
+          new Ack(
+              in.varLong(),
+              in.varInt(),
+              in.varLong(),
+              positions(in),
+              format >= Format.SIXTH ? in.signedVarLong() : 0);
       case 9 -> new Behind(in.varInt(), in.varLong(), in.varLong(), in.varLong());
       case 10 -> new Trimmed(in.varInt(), in.varLong(), positions(in));
       case 11 -> new Ask(in.varLong(), in.varLong(), proof(in.flag(), in.flag()));

@@ -67,6 +67,8 @@ public final class Sequencer implements Write.Draft {
   private final Map<Finished, Doubts.Doubt> inDoubt = new LinkedHashMap<>();
   private final List<Finished> finished = new ArrayList<>();
   private long submitted;
+  private long leaps;
+  private long firstWellDated;
   private long timeMillis;
   private long clockMovesAt;
 
@@ -106,11 +108,18 @@ public final class Sequencer implements Write.Draft {
 
   public void advance() {
     progress.advance();
+    if (self.clock().leaps() > leaps) {
+      leaps = self.clock().leaps();
+      firstWellDated = submitted;
+    }
     List<Waiting> again = new ArrayList<>();
     while (!forShowing.isEmpty() && forShowing.element().usn <= applier.appliedUsn()) {
       Waiting waiting = forShowing.remove();
       if (waiting.whenShown == null) {
         again.add(waiting);
+      } else if (waiting.whenShown == Outcome.SAVED && waiting.order < firstWellDated) {
+        // Safety rule: confirm-with-time.
+        finished.add(new Finished(waiting.write, Outcome.UNKNOWN));
       } else if (waiting.whenShown == Outcome.SAVED) {
         forSite.add(waiting);
       } else {

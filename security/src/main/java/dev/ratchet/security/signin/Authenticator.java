@@ -1,12 +1,12 @@
 package dev.ratchet.security.signin;
 
-import dev.ratchet.directory.entry.BusyEntryException;
-import dev.ratchet.directory.entry.Timeless;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.Timeless;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.Sha256;
 import dev.ratchet.security.hashing.HashTurn;

@@ -36,7 +36,8 @@ public record TokenReport(List<String> lines, boolean hasSource) {
     } else {
       lines.add(
           "Every start counts as a possible revert, so after a power cut a server waits for its witnesses and most voters.");
-      lines.add("Not seen: all servers' disks rolled back together without the hosts' knowledge, as by a storage array. That looks like a power cut.");
+      lines.add(
+          "Not seen: all servers' disks rolled back together without the hosts' knowledge, as by a storage array. That looks like a power cut.");
       lines.addAll(steps(guest.hypervisor(), sources.keySet()));
     }
     return new TokenReport(lines, token.hasSource());

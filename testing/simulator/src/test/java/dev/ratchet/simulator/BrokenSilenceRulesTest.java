@@ -40,6 +40,11 @@ class BrokenSilenceRulesTest extends BrokenRules {
             new Patch("ClusterClock", "|| !goesBack(median, now)", "|| true"),
             new Patch("ClusterClock", "time = stays ? mine", "time = false ? mine")),
         rule(
+            "a confirmation shows a hidden pause",
+            DatesAreRight.NAME,
+            "ClockHistoriesTest.noWriteThatAHiddenPauseHasDatedEarlyIsAcknowledged",
+            new Patch("ClockCheck", "ack.timeMillis()", "0")),
+        rule(
             "a site waits five seconds before it saves alone",
             SavedInTwoSites.NAME,
             "AloneHistoriesTest.aShortPauseOfTheOtherSiteWaivesNothing",

@@ -1,7 +1,7 @@
 package dev.ratchet.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.port.Notice;
@@ -9,6 +9,7 @@ import dev.ratchet.simulator.check.DatesAreRight;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Scheduler;
+import dev.ratchet.simulator.world.SimRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,14 +63,45 @@ class ClockHistoriesTest {
     assertDatedInOrder(story, "B", "A", "C");
   }
 
-  /** A known issue, so the check is expected to fail. */
   @Test
-  void aWriteJustAfterAPauseThatNoClockShowsIsDatedEarly() {
+  void noWriteThatAHiddenPauseHasDatedEarlyIsAcknowledged() {
+    for (double seconds : new double[] {0.7, 0.9, 1.4, 2.1, 4, 12}) {
+      for (Story story : List.of(Story.of(2), Story.of(3), Story.inSites(7, 2))) {
+        // Also so that the pause meets the questions for the time in each phase.
+        story.seconds(3 + 3 * seconds);
+        story.server("A").pause();
+        story.seconds(seconds);
+        story.server("A").resumeHidden(false);
+        for (int saved = 0, tries = 0; saved < 3; tries++) {
+          assertThat(tries).isLessThan(20);
+          SimRequest write = story.attempt("A");
+          if (write.succeeded()) {
+            DatesAreRight.require(story.server("A"), write.fact());
+            saved++;
+          }
+        }
+      }
+    }
+  }
+
+  /** B cannot tell this from a jump of its own clock, which must not move the time. */
+  @Test
+  void aServerThatStartsWithOnlyAPausedOneToAskTakesItsTime() {
     Story story = Story.of(3);
+    story.server("C").crash();
     story.server("A").pause();
-    story.seconds(0.7);
+    story.server("B").crash();
+    story.seconds(3);
+    story.server("B").start();
     story.server("A").resumeHidden(false);
-    assertThatThrownBy(() -> assertIsRight(story, "A")).hasMessageContaining("wrongly by -");
+    story.seconds(5);
+    assertThat(story.server("B").replica().timeMillis())
+        .isCloseTo(story.server("A").replica().timeMillis(), within(50L));
+
+    story.server("C").start();
+    story.seconds(3);
+    assertIsRight(story, "A");
+    assertIsRight(story, "B");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.ratchet.simulator.check;
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 
 import dev.ratchet.model.Write.Outcome;
+import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.identity.ClusterClock;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.simulator.world.Fact;
@@ -10,6 +11,7 @@ import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
 import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.Violation;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -26,6 +28,7 @@ public final class DatesAreRight implements Observer {
   private static final long ASKED_WITHIN = 2 * ClusterClock.ASK_MILLIS * MILLISECOND;
 
   private final List<Machine> machines;
+  private final BitSet unchecked = new BitSet();
   private long settledAt;
   private int enoughWrong = 2;
 
@@ -36,7 +39,7 @@ public final class DatesAreRight implements Observer {
   @Override
   public void answered(Machine machine, SimRequest request, Outcome outcome) {
     if (request.fact() instanceof Fact write
-        && !mayHaveMissedAPause(machine)
+        && !unchecked.get(write.index())
         && !areWrongAlike(Machine::mostFast)
         && !areWrongAlike(Machine::mostSlow)) {
       // A server goes by its own clock if the others that it hears agree with that.
@@ -59,10 +62,20 @@ public final class DatesAreRight implements Observer {
     settledAt = living.getFirst().now();
   }
 
-  /**
-   * A known issue: after a pause that its uptime hides, a server dates writes early until it has
-   * asked a peer for the time.
-   */
+  /** Only a peer that has kept the time through a hidden pause can show that a date is early. */
+  @Override
+  public void durable(Machine machine, Fact fact) {
+    if (fact.edit() != null
+        && machines.stream().anyMatch(this::mayHaveMissedAPause)
+        && machine.replica() instanceof Replica peer
+        && !peer.run().equals(fact.change().origin())
+        && (!peer.knowsTime()
+            || peer.timeMillis() - Machine.EPOCH_MILLIS
+                < machine.now() / MILLISECOND - TOLERANCE_MILLIS)) {
+      unchecked.set(fact.index());
+    }
+  }
+
   private boolean mayHaveMissedAPause(Machine machine) {
     return machine.uptimeHiddenAt() >= Math.max(0, settledAt - ASKED_WITHIN);
   }

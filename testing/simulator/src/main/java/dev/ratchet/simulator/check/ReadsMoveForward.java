@@ -75,7 +75,7 @@ public final class ReadsMoveForward implements Observer {
   }
 
   /** No client has seen it or been told that it is saved, and a clone that holds it has expired. */
-  private boolean leftUntoldWithAClone(Fact fact) {
+  boolean leftUntoldWithAClone(Fact fact) {
     return !told.get(fact.index())
         && expired.stream()
             .anyMatch(clone ->

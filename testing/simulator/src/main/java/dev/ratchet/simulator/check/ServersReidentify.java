@@ -33,6 +33,7 @@ public final class ServersReidentify implements Observer {
   private final List<Machine> machines;
   private final Facts facts;
   private final Envelope envelope;
+  private final ReadsMoveForward reads;
   private final Map<UUID, Machine> servedUnder = new HashMap<>();
   private final Map<Machine, UUID> mustKeep = new HashMap<>();
   private final Set<Machine> mustChange = new HashSet<>();
@@ -43,7 +44,8 @@ public final class ServersReidentify implements Observer {
 
   private boolean everOverlapped;
 
-  public ServersReidentify(World world, Envelope envelope) {
+  public ServersReidentify(World world, Envelope envelope, ReadsMoveForward reads) {
+    this.reads = reads;
     machines = world.machines();
     facts = world.facts;
     this.envelope = envelope;
@@ -160,7 +162,8 @@ public final class ServersReidentify implements Observer {
       // An undelete follows its delete in every journal, so it cannot explain a missing one.
       if (machine.entries().get((int) edit.subject())
           && !machine.entries().get(fact.index())
-          && !envelope.mayBeMissed(fact)) {
+          && !envelope.mayBeMissed(fact)
+          && !reads.leftUntoldWithAClone(fact)) {
         String fault = edit.kind() == SimEdit.Kind.DELETE ? " shows" : " hides";
         throw new Violation(NAME, machine + fault + " an entry again after its " + fact);
       }

@@ -43,6 +43,7 @@ public final class SiteShowsSavedWrites implements Observer {
   private final World world;
   private final Envelope envelope;
   private final long lease;
+  private final List<Fact> voterProposals = new ArrayList<>();
   private final Map<String, Site> sites = new HashMap<>();
 
   /** How many of the changes that its site has told of a server is known to show. */
@@ -108,11 +109,12 @@ public final class SiteShowsSavedWrites implements Observer {
   }
 
   /**
-   * A server of the site that went back unseen has forgotten what it vouched for, and the lists
-   * that it agreed to. A voter of another site is no excuse.
+   * A server of the site that went back unseen has forgotten what it vouched for, and the lists of
+   * members and of voters that it agreed to. A voter of another site is no excuse.
    */
   private boolean wasForgottenUnseen(Machine reader, Fact change) {
-    return Stream.concat(Stream.of(change), siteOf(reader).proposals.stream())
+    return Stream.of(List.of(change), siteOf(reader).proposals, voterProposals)
+        .flatMap(List::stream)
         .flatMap(fact -> envelope.forgotUnseen(fact).stream())
         .anyMatch(server -> server.site().equals(reader.site()));
   }
@@ -122,6 +124,8 @@ public final class SiteShowsSavedWrites implements Observer {
     Control record = fact.edit() == null ? Control.decode(fact.change().payload()) : null;
     if (record instanceof MemberRecord.Proposed) {
       siteOf(machine).proposals.add(fact);
+    } else if (record instanceof Control.Proposal) {
+      voterProposals.add(fact);
     } else if (record instanceof Control.Departure gone
         && gone.declared()
         && world.machineAt(gone.address()) instanceof Machine removed) {
@@ -137,6 +141,7 @@ public final class SiteShowsSavedWrites implements Observer {
   @Override
   public void settled(List<Machine> machines) {
     sites.clear();
+    voterProposals.clear();
     verified.clear();
   }
 

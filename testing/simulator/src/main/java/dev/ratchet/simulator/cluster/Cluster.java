@@ -73,9 +73,9 @@ public final class Cluster {
     world.watch(new SavedWritesSurvive(world.facts, envelope));
     world.watch(convergence);
     world.watch(new IdsNeverRepeat(world.facts, envelope, tuning.poolSize()));
-    identities = new ServersReidentify(world, envelope);
-    world.watch(identities);
     reads = new ReadsMoveForward(world, envelope);
+    identities = new ServersReidentify(world, envelope, reads);
+    world.watch(identities);
     world.watch(reads);
     sites = new SavedInTwoSites(world, envelope);
     world.watch(sites);
