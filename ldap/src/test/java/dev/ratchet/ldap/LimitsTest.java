@@ -128,7 +128,7 @@ class LimitsTest {
       SearchResult page = user.search(request);
       assertThat(page.getEntryCount()).isEqualTo(100);
       assertThat(SimplePagedResultsControl.get(page).moreResultsToReturn()).isTrue();
-      idle.expectNotice(ResultCode.UNAVAILABLE, "idle");
+      assertThat(idle.read()).as("closed, with no notice").isNull();
     }
   }
 }

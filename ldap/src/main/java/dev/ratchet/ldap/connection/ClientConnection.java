@@ -381,11 +381,19 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
       if (quiet > LINGER_NANOS) {
         abort();
       }
-
     } else if (quiet > run.limits.idleTime().toNanos() && !session.isWorking()) {
-      long seconds = run.limits.idleTime().toSeconds();
-      disconnect(ResultCode.UNAVAILABLE, "the connection was idle for " + seconds + " s");
+      hangUp("it was idle");
     }
+  }
+
+  /**
+   * Closes without a notice. A library would give the notice's code to its next request, and many
+   * programs connect again only if they find the connection closed.
+   */
+  private void hangUp(String reason) {
+    LOG.log(DEBUG, "closing the connection from {0}: {1}", clientAddress, reason);
+    run.metrics.dropped.increment();
+    finish();
   }
 
   /**
