@@ -139,9 +139,8 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
   private Reply readiness(boolean forWrites) {
     FollowerState state = server.status().state();
     if (state == FollowerState.SERVING || (state == FollowerState.CUT_OFF && !forWrites)) {
-      return new CertificateWatch(server).isForOthers(clones())
-          ? Reply.text(503, "its certificate is for other servers\n")
-          : Reply.text(200, "ready\n");
+      String obstacle = new CertificateWatch(server).obstacle(clones());
+      return obstacle.isEmpty() ? Reply.text(200, "ready\n") : Reply.text(503, obstacle + "\n");
     }
     return Reply.text(state == FollowerState.DRAINED ? 404 : 503, state + "\n");
   }

@@ -1,5 +1,8 @@
 package dev.ratchet.admin.status;
 
+import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.server.Server;
+import dev.ratchet.ldap.tls.ChainFlaws;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.ldap.tls.LdapCertificate;
 import dev.ratchet.peer.trust.CertificateNames;
@@ -47,6 +50,22 @@ public record CertificateWatch(ServerProcess server) {
     }
   }
 
+  private Optional<List<X509Certificate>> chain() {
+    return server.ldap().tls().map(tls -> tls.shown().chain());
+  }
+
+  /** Why clients refuse what the LDAP ports show, as a clause. */
+  private Optional<String> flaw() {
+    return chain().flatMap(chain -> ChainFlaws.find(chain, now()));
+  }
+
+  /** Clients go by their own clocks, which the cluster's time is likelier to match. */
+  private Instant now() {
+    return server instanceof Server full && full.handle().orElse(null) instanceof ReplicaHandle run
+        ? Instant.ofEpochMilli(run.timeMillis())
+        : Instant.now();
+  }
+
   private Optional<Instant> expiry() {
     return certificate().map(shown -> shown.getNotAfter().toInstant());
   }
@@ -61,6 +80,13 @@ public record CertificateWatch(ServerProcess server) {
           return left.compareTo(notice) < 0 && left.compareTo(life.dividedBy(3)) < 0;
         })
         .isPresent();
+  }
+
+  /** Why its certificate keeps the server from being ready, or the empty string. */
+  public String obstacle(List<Member> members) {
+    return isForOthers(members)
+        ? "its certificate is for other servers"
+        : flaw().map(flaw -> "clients refuse its certificate").orElse("");
   }
 
   /**
@@ -92,6 +118,15 @@ public record CertificateWatch(ServerProcess server) {
         .ifPresent(end ->
             alarms.add(
                 "The tls-certificate ends at %s. Replace it, or renew it with ratchet certificate."
+                    .formatted(Wording.time(end))));
+    flaw().ifPresent(flaw -> alarms.add("Clients refuse its tls-certificate: " + flaw + "."));
+    chain()
+        .flatMap(ChainFlaws::intermediate)
+        .map(issuer -> issuer.getNotAfter().toInstant())
+        .filter(Instant.now().plus(NOTICE)::isAfter)
+        .ifPresent(end ->
+            alarms.add(
+                "The issuer's certificate in tls-certificate ends at %s. Get a new chain from your authority."
                     .formatted(Wording.time(end))));
     server
         .ldap()

@@ -72,8 +72,9 @@ public final class ReadinessCheck {
       samplesToRejoin = CALM_SAMPLES;
       return "it reaches too few of its site";
     }
-    if (new CertificateWatch(server).isForOthers(replicas.possibleCertificateOwners())) {
-      return "its certificate is for other servers";
+    String certificate = new CertificateWatch(server).obstacle(replicas.possibleCertificateOwners());
+    if (!certificate.isEmpty()) {
+      return certificate;
     }
     if (samplesToRejoin > 0 && status.catchUp() == null) {
       samplesToRejoin--;

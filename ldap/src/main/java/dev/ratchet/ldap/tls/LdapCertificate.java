@@ -1,5 +1,8 @@
 package dev.ratchet.ldap.tls;
 
+import java.time.Instant;
+import java.util.Optional;
+import java.util.List;
 import static java.lang.System.Logger.Level.DEBUG;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
@@ -28,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The server's certificate, read again when its files change. Files that do not make a working
- * pair, as in the middle of a renewal, leave the last good pair in use, also after a restart.
+ * pair, as in the middle of a renewal, or whose chain clients would refuse, leave the last good
+ * pair in use, also after a restart.
  */
 public final class LdapCertificate {
   private static final System.Logger LOG = System.getLogger(LdapCertificate.class.getName());
@@ -47,6 +51,9 @@ public final class LdapCertificate {
     try {
       good = pair.read();
       context = tried(files, good);
+      if (pair.hasKept()) {
+        requireNoWorse(pair.kept(), good);
+      }
     } catch (IOException e) {
       if (!pair.hasKept()) {
         throw e;
@@ -77,13 +84,17 @@ public final class LdapCertificate {
   }
 
   public synchronized void reloadIfChanged() {
-    Content seen = null;
+    Content unusable = null;
     try {
-      seen = pair.read();
+      Content seen = pair.read();
       if ((fault.isEmpty() && seen.sameAs(good)) || (refused != null && seen.sameAs(refused))) {
         return;
       }
+      unusable = seen;
       SslContext next = tried(files, seen);
+      // The time may mend a chain, so that is judged at every look.
+      unusable = null;
+      requireNoWorse(good, seen);
       endChange();
       shown = CertifiedKey.of(seen);
       context = next;
@@ -92,12 +103,28 @@ public final class LdapCertificate {
       fault = "";
       LOG.log(INFO, "reloaded the LDAP certificate {0}", files.certificateChain());
     } catch (IOException e) {
-      refused = seen;
+      refused = unusable;
       if (!fault.equals(e.getMessage())) {
         keepGood();
         fault = String.valueOf(e.getMessage());
         LOG.log(WARNING, "keeping the previous LDAP certificate: {0}", fault);
       }
+    }
+  }
+
+  /** Throws if clients would refuse the new chain, and still accept the old one. */
+  private void requireNoWorse(Content old, Content next) throws IOException {
+    List<X509Certificate> earlier;
+    try {
+      earlier = CertifiedKey.of(old).chain();
+    } catch (IOException brokenItself) {
+      return;
+    }
+    List<X509Certificate> chain = CertifiedKey.of(next).chain();
+    Instant now = Instant.now();
+    Optional<String> flaw = ChainFlaws.find(chain, now).or(() -> ChainFlaws.findLoss(earlier, chain));
+    if (flaw.isPresent() && ChainFlaws.find(earlier, now).isEmpty()) {
+      throw new IOException("clients would refuse " + files.certificateChain() + ": " + flaw.get());
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.ratchet.ldap.tls;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import dev.ratchet.security.policy.CertificateFile;
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -16,9 +19,17 @@ import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 
 /** Reads an operator's certificate and key. Netty's readers need Bouncy Castle's whole provider. */
 public final class PemFiles {
+  /** One file may hold both the chain and the key. */
+  private static final Pattern KEY =
+      Pattern.compile("-----BEGIN ([^-]*(?:KEY|PARAMETERS))-----[^-]*+-----END \\1-----\\R?");
+
   private PemFiles() {}
 
-  public static X509Certificate[] chain(byte[] pem) throws CertificateException {
+  public static X509Certificate[] chain(byte[] file) throws CertificateException {
+    byte[] pem = KEY.matcher(new String(file, ISO_8859_1)).replaceAll("").getBytes(ISO_8859_1);
+    if (!CertificateFile.isWhole(pem)) {
+      throw new CertificateException("the file of certificates is cut short, or has none");
+    }
     return CertificateFactory.getInstance("X.509")
         .generateCertificates(new ByteArrayInputStream(pem))
         .toArray(new X509Certificate[0]);
