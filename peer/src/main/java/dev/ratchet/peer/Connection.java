@@ -1,5 +1,7 @@
 package dev.ratchet.peer;
 
+import dev.ratchet.model.Format;
+import java.util.OptionalLong;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.MalformedException;
@@ -44,6 +46,7 @@ final class Connection extends LengthFieldBasedFrameDecoder {
   private volatile String peer;
   private volatile long arrivingUntilNanos = System.nanoTime();
   private volatile @Nullable LinkTrust trust;
+  private volatile @Nullable Greeting greeted;
   private @Nullable Conversation conversation;
   private @Nullable PeerBytes traffic;
   private String cause = "the connection closed";
@@ -219,6 +222,58 @@ final class Connection extends LengthFieldBasedFrameDecoder {
       close();
       return;
     }
+    if (dial != null && greeting.purpose() == Greeting.Purpose.NAMESAKE) {
+      dial.conversation().displaced(peer);
+      close();
+    } else if (dial == null
+        && greeting.purpose() == Greeting.Purpose.LINK
+        && !endpoint.rivalsOf(greeting).isEmpty()) {
+      var _ =
+          endpoint
+              .runAt(peer)
+              .thenAcceptAsync(run -> settleRivalry(greeting, run), channel.eventLoop());
+    } else {
+      begin(greeting);
+    }
+  }
+
+  boolean isRivalOf(Greeting caller) {
+    return greeted instanceof Greeting own
+        && own.purpose() == Greeting.Purpose.LINK
+        && own.address().equals(caller.address())
+        && own.nonce() != caller.nonce();
+  }
+
+  /**
+   * Two runs claim one address: a server and its ended run, or a server and a clone that has kept
+   * its host name. The one that answers there has it. If none does, the earlier has probably ended.
+   */
+  private void settleRivalry(Greeting caller, OptionalLong answering) {
+    if (!channel.isActive()) {
+      return;
+    }
+    if (answering.orElse(caller.nonce()) != caller.nonce()) {
+      endpoint
+          .log()
+          .warn("refused a second server that calls itself " + peer + ": is it a clone that has kept its host name?");
+      if (caller.newestFormat() >= Format.SIXTH) {
+        send(endpoint.greeting(Greeting.Purpose.NAMESAKE).encode());
+      }
+      close();
+      return;
+    }
+    if (answering.isPresent()) {
+      endpoint.rivalsOf(caller).forEach(Connection::close);
+    }
+    try {
+      begin(caller);
+    } catch (SSLException | RuntimeException e) {
+      channel.pipeline().fireExceptionCaught(e);
+    }
+  }
+
+  private void begin(Greeting greeting) throws SSLException {
+    greeted = greeting;
     traffic = endpoint.trafficWith(peer);
     if (conversation == null) {
       send(endpoint.greeting(greeting.purpose()).encode());

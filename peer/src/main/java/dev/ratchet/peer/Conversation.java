@@ -14,4 +14,7 @@ interface Conversation {
 
   /** Called exactly once, also when a dial fails. */
   void ended(String cause);
+
+  /** That peer finds another server at this one's address. The connection ends next. */
+  default void displaced(String peer) {}
 }

@@ -1,5 +1,8 @@
 package dev.ratchet.peer;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.OptionalLong;
+import java.util.List;
 import dev.ratchet.model.Format;
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.peer.trust.KeyringSource;
@@ -100,6 +103,21 @@ final class Endpoint {
     if (!work(() -> connect(new Connection.Dial(address, purpose, conversation)))) {
       conversation.ended("the run has ended");
     }
+  }
+
+  /** The nonce of the run that answers at an address and calls itself so. Empty if none does. */
+  CompletableFuture<OptionalLong> runAt(String address) {
+    Probe probe = new Probe();
+    dial(address, Greeting.Purpose.PROBE, probe);
+    return probe.answer.handle((answer, _) ->
+        answer != null && answer.address().equals(address)
+            ? OptionalLong.of(answer.nonce())
+            : OptionalLong.empty());
+  }
+
+  /** The open links to other runs that advertise the same address as this caller. */
+  List<Connection> rivalsOf(Greeting caller) {
+    return connections.stream().filter(connection -> connection.isRivalOf(caller)).toList();
   }
 
   /** Completes once the connection is off the links' threads. */

@@ -26,7 +26,9 @@ record Greeting(String address, Purpose purpose, long nonce, int newestFormat, l
     /** Only servers before format 4 ask for these two, which are refused. */
     SWEEP,
     JOURNAL,
-    LAYERS
+    LAYERS,
+    /** Only in an answer, from format 6: the caller's address leads to another server. */
+    NAMESAKE
   }
 
   static Greeting read(ByteReader in) {

@@ -14,4 +14,7 @@ public interface LinkEvents {
 
   /** Also for a dial that failed, but not for a link that the replica closed itself. */
   void closed(long link);
+
+  /** That peer refuses links, because this server's address leads it to another. */
+  void displaced(String peer);
 }

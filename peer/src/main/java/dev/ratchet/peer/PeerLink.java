@@ -103,6 +103,11 @@ final class PeerLink implements Conversation {
   }
 
   @Override
+  public void displaced(String peer) {
+    events.displaced(peer);
+  }
+
+  @Override
   public void metOtherRelease() {
     events.metOtherRelease(number);
   }

@@ -107,9 +107,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   /** Whether a dial of the address reaches a server that calls itself so. It blocks. */
   public boolean leadsToItsServer(String peer) {
-    Probe probe = new Probe();
-    endpoint.dial(peer, Purpose.PROBE, probe);
-    return probe.answer.thenApply(it -> it.address().equals(peer)).exceptionally(_ -> false).join();
+    return endpoint.runAt(peer).join().isPresent();
   }
 
   private String notHere(String problem) {
@@ -263,7 +261,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
       case LINK -> new PeerLink(lastNumber.incrementAndGet(), events, links);
       case SEED -> acceptForFiles("a seed", seeds);
       case LAYERS -> acceptForFiles("layers", layers);
-      case PROBE, SWEEP, JOURNAL -> new Probe();
+      case PROBE, SWEEP, JOURNAL, NAMESAKE -> new Probe();
       case CALLS -> new IncomingCalls(handlers);
     };
   }

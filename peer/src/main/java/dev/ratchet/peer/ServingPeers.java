@@ -56,6 +56,12 @@ public final class ServingPeers {
       serving.complete(true);
     }
 
+    /** It is linked to a server that runs at the stopped one's own address. */
+    @Override
+    public void displaced(String peer) {
+      serving.complete(true);
+    }
+
     @Override
     public void closed(long link) {
       serving.complete(false);

@@ -291,6 +291,43 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aCloneUnderItsOriginalsNameGetsNoLinkAndIsToldWhy() throws Exception {
+    a.network.connect(b.address);
+    b.next(Opened.class);
+    try (TestPeer clone = new TestPeer(a.address, secret)) {
+      clone.network.connect(b.address);
+      assertThat(clone.next(TestPeer.Displaced.class).peer()).isEqualTo(b.address);
+      clone.next(Closed.class);
+    }
+    assertThat(b.events).isEmpty();
+  }
+
+  @Test
+  void anOriginalThatComesSecondTakesItsNameBack() throws Exception {
+    try (TestPeer clone = new TestPeer(a.address, secret)) {
+      clone.network.connect(b.address);
+      clone.next(Opened.class);
+      a.network.connect(b.address);
+      a.next(Opened.class);
+      clone.next(Closed.class);
+      clone.network.connect(b.address);
+      clone.next(TestPeer.Displaced.class);
+    }
+  }
+
+  @Test
+  void aNewRunThatCannotBeDialledIsLinkedBesideTheOldOne() throws Exception {
+    String unreachable = TestPeer.freeAddress();
+    try (TestPeer old = new TestPeer(unreachable, secret);
+        TestPeer next = new TestPeer(unreachable, secret)) {
+      old.network.connect(b.address);
+      b.next(Opened.class);
+      next.network.connect(b.address);
+      next.next(Opened.class);
+    }
+  }
+
+  @Test
   void dialsItsAddressAgainAfterARelayHasDroppedTheConnection() throws Exception {
     var listen = Addresses.resolve(TestPeer.freeAddress());
     try (var threads = Executors.newCachedThreadPool();

@@ -19,14 +19,25 @@ final class TestPeer implements LinkEvents, AutoCloseable {
 
   record Closed(long link) {}
 
+  record Displaced(String peer) {}
+
   final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
-  final String address = freeAddress();
+  final String address;
   final PeerNetwork network;
 
   TestPeer(KeyringSource keyring, Path blockedPeers) throws IOException {
+    address = freeAddress();
     network =
         PeerNetwork.open(
             new PeerSettings(keyring, address, Addresses.resolve(address), blockedPeers), this);
+  }
+
+  /** It advertises an address at which it does not listen. */
+  TestPeer(String claimed, KeyringSource keyring) throws IOException {
+    address = claimed;
+    network =
+        PeerNetwork.open(
+            new PeerSettings(keyring, claimed, Addresses.resolve(freeAddress()), null), this);
   }
 
   /** A host of its own, with a port that the kernel gives to no other socket. */
@@ -55,6 +66,11 @@ final class TestPeer implements LinkEvents, AutoCloseable {
   @Override
   public void closed(long link) {
     events.add(new Closed(link));
+  }
+
+  @Override
+  public void displaced(String peer) {
+    events.add(new Displaced(peer));
   }
 
   @Override

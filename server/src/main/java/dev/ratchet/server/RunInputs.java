@@ -1,5 +1,6 @@
 package dev.ratchet.server;
 
+import java.io.IOException;
 import dev.ratchet.disk.JournalListener;
 import dev.ratchet.peer.LinkEvents;
 import dev.ratchet.replication.log.Beat;
@@ -33,5 +34,13 @@ record RunInputs(Run run) implements LinkEvents, JournalListener {
   @Override
   public void failed(Exception cause) {
     run.fail(cause);
+  }
+
+  @Override
+  public void displaced(String peer) {
+    run.fail(
+        new IOException(
+            "its address does not lead to this server: %s reaches another server there. If this one is a clone, give it a host name of its own, and restart it"
+                .formatted(peer)));
   }
 }
