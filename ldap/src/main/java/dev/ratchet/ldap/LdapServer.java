@@ -6,7 +6,9 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.ldap.capacity.ClientMemory;
+import dev.ratchet.ldap.connection.Admission;
 import dev.ratchet.ldap.connection.ClientConnection;
+import dev.ratchet.ldap.connection.FairShares;
 import dev.ratchet.ldap.connection.NetworkLoop;
 import dev.ratchet.ldap.connection.Origin;
 import dev.ratchet.ldap.connection.ProxyHeader;
@@ -47,8 +49,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,10 +72,7 @@ public final class LdapServer implements AutoCloseable {
   /** Netty would take one, and a busy thread's turn lasts tens of milliseconds. */
   private static final int ACCEPTS_A_TURN = 64;
 
-  private static final int MAX_RESERVED_FILES = 8_192;
-
   private final LdapSettings settings;
-  private final int filesForClients = filesForClients();
   private volatile Limits limits;
   private final ClientMemory memory;
   private final LdapMetrics metrics = new LdapMetrics();
@@ -85,6 +82,13 @@ public final class LdapServer implements AutoCloseable {
   private final ScheduledExecutorService chores =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("ldap-chores").daemon().factory());
+
+  /** The chores use the disk, which may hang. */
+  private final ScheduledExecutorService door =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("ldap-door").daemon().factory());
+
+  private final Admission admission;
   private final ScheduledFuture<?> slowLog;
   private @Nullable ServingRun run;
   private InetSocketAddress address;
@@ -121,6 +125,8 @@ public final class LdapServer implements AutoCloseable {
         "hung-loops",
         NetworkLoop.LOOK_MILLIS,
         () -> loops.forEach(NetworkLoop::lookForHang));
+    admission = new Admission(loops, metrics, () -> limits.maxConnections());
+    Periodic.schedule(door, "fair-shares", Admission.PASS_MILLIS, admission::pass);
 
     Reclaimer reclaimer = new Reclaimer(memory, loops);
     Periodic.schedule(chores, "reclaimer", Reclaimer.PASS_MILLIS, reclaimer::pass);
@@ -142,15 +148,6 @@ public final class LdapServer implements AutoCloseable {
   /** For a front end whose requests are made up. */
   public void logNoSlowRequests() {
     slowLog.cancel(false);
-  }
-
-  /** Clients must not take the descriptors that the store, the peers and the token need. */
-  private static int filesForClients() throws IOException {
-    String limits = Files.readString(Path.of("/proc/self/limits"));
-    String rest =
-        limits.substring(limits.indexOf("Max open files") + "Max open files".length()).strip();
-    int files = Integer.parseInt(rest.substring(0, rest.indexOf(' ')));
-    return files - Math.min(files / 2, MAX_RESERVED_FILES);
   }
 
   /** Replaces the limits, for open connections too. */
@@ -245,6 +242,15 @@ public final class LdapServer implements AutoCloseable {
     return Optional.ofNullable(run);
   }
 
+  /** Whether it is at {@code max-connections}, or has just been. */
+  public boolean isFull() {
+    return admission.isFull();
+  }
+
+  public List<FairShares.User> largestUsers(int most) {
+    return FairShares.largest(loops, most);
+  }
+
   public LdapMetrics metrics() {
     return metrics;
   }
@@ -262,6 +268,7 @@ public final class LdapServer implements AutoCloseable {
   public void close() {
     dropClients();
     chores.shutdown();
+    door.shutdown();
     group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
   }
 
@@ -303,20 +310,18 @@ public final class LdapServer implements AutoCloseable {
   }
 
   private void accept(ServingRun run, SocketChannel channel, boolean encrypted) {
-    int maxConnections = Math.min(limits.maxConnections(), filesForClients);
-    if (metrics.open.incrementAndGet() > maxConnections) {
-      metrics.open.decrementAndGet();
-      metrics.refused.increment();
+    if (!admission.admits()) {
       BerWriter notice = new BerWriter(128);
       if (!encrypted) {
         LdapReply.writeNotice(
-            ResultCode.BUSY, "the limit of " + maxConnections + " connections is reached", notice);
+            ResultCode.BUSY,
+            "the limit of " + admission.limit() + " connections is reached",
+            notice);
       }
       channel.writeAndFlush(Unpooled.wrappedBuffer(notice.toArray()));
       channel.close();
       return;
     }
-    metrics.accepted.increment();
     channel.closeFuture().addListener(_ -> metrics.open.decrementAndGet());
     Origin sender = Origin.of(channel.remoteAddress().getAddress());
     if (settings.balancers().include(channel.remoteAddress())) {

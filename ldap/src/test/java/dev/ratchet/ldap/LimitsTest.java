@@ -85,7 +85,7 @@ class LimitsTest {
         RawClient _ = clinic.rawAdmin();
         RawClient _ = clinic.rawAdmin();
         RawClient fifth = clinic.raw()) {
-      fifth.expectNotice(ResultCode.BUSY, "4 connections");
+      assertThat(fifth.read()).as("closed, since it does not sign in").isNull();
     }
   }
 

@@ -1,9 +1,8 @@
 package dev.ratchet.peer;
 
-import dev.ratchet.model.Format;
-import java.util.OptionalLong;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.peer.trust.LinkTrust;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -255,7 +255,10 @@ final class Connection extends LengthFieldBasedFrameDecoder {
     if (answering.orElse(caller.nonce()) != caller.nonce()) {
       endpoint
           .log()
-          .warn("refused a second server that calls itself " + peer + ": is it a clone that has kept its host name?");
+          .warn(
+              "refused a second server that calls itself "
+                  + peer
+                  + ": is it a clone that has kept its host name?");
       if (caller.newestFormat() >= Format.SIXTH) {
         send(endpoint.greeting(Greeting.Purpose.NAMESAKE).encode());
       }

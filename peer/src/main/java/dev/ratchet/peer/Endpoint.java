@@ -1,8 +1,5 @@
 package dev.ratchet.peer;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.OptionalLong;
-import java.util.List;
 import dev.ratchet.model.Format;
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.peer.trust.KeyringSource;
@@ -23,8 +20,11 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

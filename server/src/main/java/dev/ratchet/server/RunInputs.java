@@ -1,10 +1,10 @@
 package dev.ratchet.server;
 
-import java.io.IOException;
 import dev.ratchet.disk.JournalListener;
 import dev.ratchet.peer.LinkEvents;
 import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.wire.Message;
+import java.io.IOException;
 
 /** What the network's and the journal's threads report to a run. */
 record RunInputs(Run run) implements LinkEvents, JournalListener {

@@ -1,14 +1,14 @@
 package dev.ratchet.admin.status;
 
-import dev.ratchet.model.ReplicaHandle;
-import dev.ratchet.server.Server;
-import dev.ratchet.ldap.tls.ChainFlaws;
 import dev.ratchet.admin.api.Member;
+import dev.ratchet.ldap.tls.ChainFlaws;
 import dev.ratchet.ldap.tls.LdapCertificate;
+import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.peer.trust.CertificateNames;
 import dev.ratchet.peer.trust.ClientAuthority;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.Wording;
+import dev.ratchet.server.Server;
 import dev.ratchet.server.ServerProcess;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.Setting;

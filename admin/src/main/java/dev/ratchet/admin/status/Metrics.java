@@ -267,7 +267,10 @@ public final class Metrics {
   private void ldap(LdapMetrics ldap) {
     value("ldap_connections", ldap.openConnections(), "Open client connections.");
     value("ldap_connections_accepted_total", ldap.acceptedConnections(), "Accepted connections.");
-    value("ldap_connections_refused_total", ldap.refusedConnections(), "Over the limit.");
+    value(
+        "ldap_connections_refused_total",
+        ldap.refusedConnections(),
+        "Refused or closed at the limit.");
     value("ldap_connections_dropped_total", ldap.droppedConnections(), "Malformed or idle.");
     double[] bounds =
         DoubleStream.concat(

@@ -72,7 +72,8 @@ public final class ReadinessCheck {
       samplesToRejoin = CALM_SAMPLES;
       return "it reaches too few of its site";
     }
-    String certificate = new CertificateWatch(server).obstacle(replicas.possibleCertificateOwners());
+    String certificate =
+        new CertificateWatch(server).obstacle(replicas.possibleCertificateOwners());
     if (!certificate.isEmpty()) {
       return certificate;
     }

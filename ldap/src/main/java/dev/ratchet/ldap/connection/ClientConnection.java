@@ -14,6 +14,7 @@ import dev.ratchet.ldap.tls.Protection;
 import dev.ratchet.ldap.tls.SaslLayer;
 import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.MessageBuffer;
+import dev.ratchet.security.policy.Caller;
 import dev.ratchet.store.StoreClosedException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One client's socket: its buffers, limits, encryption and end. Socket events only mark the
  * connection ready; its {@link NetworkLoop} then serves it. Confined to that thread, except {@link
- * #post} and what the {@link Reclaimer} calls.
+ * #post} and what the {@link Reclaimer} and {@link FairShares} call.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 public final class ClientConnection extends ChannelInboundHandlerAdapter {
@@ -59,6 +60,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   final ServingRun run;
   final NetworkLoop loop;
   final InputAge inputAge;
+  final long openedNanos = System.nanoTime();
 
   /** How long the newest input lay in the socket. */
   long socketNanos;
@@ -71,13 +73,14 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final ArrayDeque<Runnable> completions = new ArrayDeque<>(2);
   private final RequestScheduler session;
   private @Nullable ResponseBuffer outbox;
-  private State state = State.OPEN;
+  private volatile State state = State.OPEN;
   private boolean encrypted;
   private boolean enqueued;
   private boolean wakesSoon;
   private boolean datesSoon;
   private boolean inputIsNew;
   private boolean inputEnded;
+  private volatile @Nullable Caller knownAdministrator;
   private volatile boolean waitsForServer;
   private volatile long heldBytes;
   private volatile long progressNanos = System.nanoTime();
@@ -372,6 +375,38 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
       run.metrics.dropped.increment();
       abort();
     }
+  }
+
+  boolean isOpen() {
+    return state == State.OPEN;
+  }
+
+  Caller holder() {
+    return session.holder;
+  }
+
+  long activeNanos() {
+    return progressNanos;
+  }
+
+  /** Rights take a read of the store, so they are looked up only when it is to give way. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isKnownAdministrator() {
+    return knownAdministrator == holder();
+  }
+
+  /** Closes, to make room for others. */
+  void giveWay(boolean unlessAdministrator) {
+    loop.execute(() -> {
+      if (state != State.OPEN) {
+        return;
+      } else if (unlessAdministrator && run.security.isAdministrator(holder())) {
+        knownAdministrator = holder();
+      } else {
+        run.metrics.refused.increment();
+        hangUp("the limit of connections is reached");
+      }
+    });
   }
 
   /** Called about once a second. */

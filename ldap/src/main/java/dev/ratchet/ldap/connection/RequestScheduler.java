@@ -67,6 +67,10 @@ final class RequestScheduler implements ClientSession {
   private final Pipeline updates;
   private final KerberosBinds kerberos = new KerberosBinds();
   private Caller caller = Caller.ANONYMOUS;
+
+  /** Who last signed in, and so whose share the connection is in, also during the next bind. */
+  volatile Caller holder = Caller.ANONYMOUS;
+
   private long waitingBytes;
 
   private long answeredNanos;
@@ -97,6 +101,9 @@ final class RequestScheduler implements ClientSession {
   @Override
   public void become(Caller next) {
     caller = next;
+    if (!next.isAnonymous()) {
+      holder = next;
+    }
     pagedSearches.clear();
   }
 

@@ -1,17 +1,16 @@
 package dev.ratchet.ldap.tls;
 
-import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.ASN1OctetString;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.security.GeneralSecurityException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.bouncycastle.asn1.ASN1OctetString;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
+import org.bouncycastle.asn1.x509.Extension;
 
 /**
  * What makes clients refuse a server's chain, whichever root they trust. Only the server's own
@@ -53,7 +52,9 @@ public final class ChainFlaws {
         : Optional.empty();
   }
 
-  /** The certificate's issuer, if the chain has it and it is no root. Of several, the last to end. */
+  /**
+   * The certificate's issuer, if the chain has it and it is no root. Of several, the last to end.
+   */
   public static Optional<X509Certificate> intermediate(List<X509Certificate> chain) {
     return chain.stream()
         .skip(1)
@@ -84,7 +85,9 @@ public final class ChainFlaws {
     byte[] wanted = certificate.getExtensionValue(Extension.authorityKeyIdentifier.getId());
     byte[] own = issuer.getExtensionValue(Extension.subjectKeyIdentifier.getId());
     byte[] key =
-        wanted == null ? null : AuthorityKeyIdentifier.getInstance(octets(wanted)).getKeyIdentifierOctets();
+        wanted == null
+            ? null
+            : AuthorityKeyIdentifier.getInstance(octets(wanted)).getKeyIdentifierOctets();
     return issuer.getSubjectX500Principal().equals(certificate.getIssuerX500Principal())
         && (key == null || own == null || Arrays.equals(key, octets(octets(own))));
   }

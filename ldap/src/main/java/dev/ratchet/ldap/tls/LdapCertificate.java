@@ -1,8 +1,5 @@
 package dev.ratchet.ldap.tls;
 
-import java.time.Instant;
-import java.util.Optional;
-import java.util.List;
 import static java.lang.System.Logger.Level.DEBUG;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
@@ -27,6 +24,9 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECKey;
 import java.security.interfaces.RSAKey;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,7 +122,8 @@ public final class LdapCertificate {
     }
     List<X509Certificate> chain = CertifiedKey.of(next).chain();
     Instant now = Instant.now();
-    Optional<String> flaw = ChainFlaws.find(chain, now).or(() -> ChainFlaws.findLoss(earlier, chain));
+    Optional<String> flaw =
+        ChainFlaws.find(chain, now).or(() -> ChainFlaws.findLoss(earlier, chain));
     if (flaw.isPresent() && ChainFlaws.find(earlier, now).isEmpty()) {
       throw new IOException("clients would refuse " + files.certificateChain() + ": " + flaw.get());
     }

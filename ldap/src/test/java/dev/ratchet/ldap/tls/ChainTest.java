@@ -1,11 +1,8 @@
 package dev.ratchet.ldap.tls;
 
-import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.unboundid.ldap.sdk.DN;
 import com.unboundid.util.ssl.cert.PKCS8PrivateKey;
-import com.unboundid.util.ssl.cert.SignatureAlgorithmIdentifier;
 import com.unboundid.util.ssl.cert.X509Certificate;
 import dev.ratchet.ldap.settings.LdapSettings.TlsFiles;
 import java.math.BigInteger;
@@ -21,6 +18,7 @@ import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +58,8 @@ class ChainTest {
   void aChainThatClientsRefuseIsNotTaken() throws Exception {
     Issued renewed = issue("ldap", issuer, -1, 400);
     assertKeepsItsPair(renewed, root.pem, "lacks the certificate's issuer");
-    assertKeepsItsPair(renewed, issue("issuer", root, -1, 100).pem, "lacks the certificate's issuer");
+    assertKeepsItsPair(
+        renewed, issue("issuer", root, -1, 100).pem, "lacks the certificate's issuer");
     assertKeepsItsPair(issue("ldap", issuer, -9, -1), issuer.pem, "valid only");
     assertKeepsItsPair(issue("ldap", issuer, 1, 9), issuer.pem, "valid only");
     assertKeepsItsPair(issue("client", issuer, -1, 9), issuer.pem, "not for servers");
@@ -127,16 +126,18 @@ class ChainTest {
     KeyPair signing = by == null ? keys : by.keys;
     var identifiers = new JcaX509ExtensionUtils();
     builder.addExtension(
-        Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(keys.getPublic()));
+        Extension.subjectKeyIdentifier,
+        false,
+        identifiers.createSubjectKeyIdentifier(keys.getPublic()));
     builder.addExtension(
-        Extension.authorityKeyIdentifier, false, identifiers.createAuthorityKeyIdentifier(signing.getPublic()));
+        Extension.authorityKeyIdentifier,
+        false,
+        identifiers.createAuthorityKeyIdentifier(signing.getPublic()));
     if (name.equals("client")) {
       builder.addExtension(
           Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_clientAuth));
     }
-    var signer =
-        new JcaContentSignerBuilder("SHA256withECDSA")
-            .build(signing.getPrivate());
+    var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(signing.getPrivate());
     return new Issued(
         name, keys, new X509Certificate(builder.build(signer).getEncoded()).toPEMString());
   }
