@@ -71,6 +71,19 @@ A wrong verdict costs bandwidth or a change of roles. No promise rests on it, so
 | Have all children pulse every 30 ms | It doubles an idle fleet's pulses. Echoes cost that only at the ends of WAN links. |
 | Time links with `Ask`, which format 5 has | Each question hurries its link's stream, and so would upset a busy site's rounds. `Echo` is new in format 6, and until then nobody notices loss. |
 
+## What it gains
+
+Real servers on eight cores that other work kept overloaded. One run each.
+
+| Fault | 0.7.0 | With the rule |
+|---|---|---|
+| A revert beside three hung clones | Closed after 60 s | Serves after 4 s |
+| A heal beside three hung clones, and beside four hung new servers | Did not end | 1 s, and 2 s |
+| Adds from 15 s after the owner was starved | All 25 busy | All 1,093 saved, with a median of 201 ms. With a starved mate instead it is 244. |
+| The mates' slowest write as the WAN's end is cut from them | 2.4 and 3.0 s | 0.13 to 0.29 s in eight cuts. If it is cut from all servers, 0.20 to 0.26. |
+
+Before the last fix below, one first cut took 1.4 s on a machine with a load of 150. We did not find out why.
+
 ## What we got wrong first
 
 - **Witnesses were replaced as soon as they lagged.** In a site of 23 that was short of processors, the new lists came just as the gatherer moved, and write p99 was 219 ms. With 3 s between them it is 191.
