@@ -39,6 +39,7 @@ What we got wrong on the way:
 - **A version and a count are not enough for a condensed removal.** A step after a removal of version 5 lies below another plain edit of version 5. A condensed removal would drop the higher and keep the lower, and the result would depend on the order of merging. So an add after a removal starts the next version. It then beats a plain edit of that value that ties with the removal, or with a later one in the same cut.
 - **A stepped replace could end its own value.** It removes each value that was added since the last replace, at that value's place. Such a removal ends other spellings that lie lower, among them the new one. A random test against plain writes on one server found that in turn 332. A change's adds now lie above its removals.
 - **Whatever is meant to lose beat a step.** An undo and the end of a membership take the version after the one that they saw. A stronger hash and a lockout keep it. So in a cut, a sign-in's new hash of the old password beat a conditional reset, and a lockout beat a permanent lock. The first now lie just below the step. For the second that would have put a step into every imported account, so an account's first step begins the next version instead. It thus beats a plain write that ties with what it read.
+- **A lifted replace can lie below values that it read,** if they are newer than its date. We overruled those only after a step. Seed 1887 of the simulator showed a needless unknown outcome there, and the directory's code had the worse form: the values stayed.
 - **A swap still needs its millisecond.** We deleted the rule that dates it just before its arrival, and a test showed the tie that it prevents.
 
 A counter's version no longer has to rise, so it is not held to 1,000 writes a second.

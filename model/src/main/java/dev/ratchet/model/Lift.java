@@ -34,6 +34,6 @@ public record Lift(Cell cell, Stamp read, long version) {
   }
 
   private boolean hasRead(Cell edited, Stamp stamp, long liftedTo) {
-    return cell.equals(edited) && version <= liftedTo && !stamp.beats(read);
+    return cell.equals(edited) && version == liftedTo && !stamp.beats(read);
   }
 }

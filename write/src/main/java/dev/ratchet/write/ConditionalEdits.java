@@ -125,11 +125,15 @@ final class ConditionalEdits {
             ? LastWords.forAccount(lastSecretOr(read.ofWhole()), leastOfAccount)
             : read.forReplace();
     Step place = place(Cells.of(before.id(), edit), read.ofWhole(), least);
-    if (least.equals(place) || (place != null && !read.sinceReplace().isEmpty())) {
-      finishByValue(edit, read, stamp.at(place));
-    } else {
-      read.sinceReplace().forEach(each -> noteRead(name, each));
+    Stamp placed = place == null ? stamp : stamp.at(place);
+    if (!least.equals(place)) {
+      for (Element each : read.sinceReplace()) {
+        lifts.add(
+            new Lift(
+                Cells.value(before.id(), name, each.value()), each.stamp(), placed.placeVersion()));
+      }
     }
+    finishByValue(edit, read, placed);
     return place == null ? edit : edit.at(place);
   }
 
@@ -153,8 +157,6 @@ final class ConditionalEdits {
           && !kept.contains(ByteBuffer.wrap(each.value()))) {
         read.willRemove(each.value());
         following.add(edited(new Edit.Value(edit.attribute(), each.value(), false), read));
-      } else {
-        noteRead(edit.attribute(), each);
       }
     }
     for (byte[] value : edit.values()) {
@@ -162,11 +164,6 @@ final class ConditionalEdits {
         following.add(edited(new Edit.Value(edit.attribute(), value, true), read));
       }
     }
-  }
-
-  private void noteRead(String attribute, Element each) {
-    long version = each.stamp().placeVersion();
-    lifts.add(new Lift(Cells.value(before.id(), attribute, each.value()), each.stamp(), version));
   }
 
   private Edit edited(Edit edit) {

@@ -237,6 +237,22 @@ class ConditionalEditsTest {
   }
 
   @Test
+  void aReplaceUnderItsNoticeAlsoEndsAValueThatIsNewerThanItsDate() throws LDAPException {
+    plain(here, "replace", "description", "first");
+    merge();
+    plain(there, "add", "description", "newer");
+    Change passedBySeenOne = there.core.journal().getLast();
+    merge();
+    here.save(edit("delete", "description", "newer"), edit("add", "description", "newer"));
+    WriteOptions older = reading("description").forRequester(waited(50));
+    here.announce(edit("replace", "description", "last"), older);
+    assertThat(here.start(edit("replace", "description", "last"), older).join().saved()).isTrue();
+
+    assertThat(here.values(NURSES, "description")).containsExactly("last");
+    assertThat(isPassed(passedBySeenOne)).isFalse();
+  }
+
+  @Test
   void aPlainWriteGoesAboveTheNoticesForItsAttribute() throws LDAPException {
     here.core.pass(1000);
     here.announce(edit("replace", "manager", CAT), reading("manager"));
@@ -271,9 +287,12 @@ class ConditionalEditsTest {
         ldif +=
             "|-|add: %s|%1$s: %s".formatted(attribute, values.get(random.nextInt(values.size())));
       }
-      WriteOptions options = random.nextInt(4) == 0 ? WriteOptions.NONE : reading(attribute);
+      WriteOptions options =
+          random.nextInt(4) == 0
+              ? WriteOptions.NONE
+              : reading(attribute).forRequester(waited(random.nextInt(8)));
       here.core.notices = List.of();
-      if (random.nextInt(5) == 0) {
+      if (random.nextInt(3) == 0) {
         here.announce(ldif, options);
       }
       ResultCode code = here.start(ldif, options).join().code();

@@ -171,11 +171,13 @@ final class Request implements Script {
         edits.add(new SimValues.Edit(cell, null));
         continue;
       }
+      boolean lifted = false;
       for (Stored.Word read : overwritten(stored, cell)) {
         Step least = read.stamp().next();
         Step place = Versions.ofConditional(version, date, least, shown);
         edits.add(new SimValues.Edit(read.cell(), place));
-        if (!least.equals(place)) {
+        lifted |= !least.equals(place);
+        if (lifted) {
           lifts.add(new Lift(read.cell(), read.stamp(), Math.min(date, shown)));
         }
       }
