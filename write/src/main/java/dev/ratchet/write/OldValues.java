@@ -80,12 +80,12 @@ final class OldValues {
     return priors;
   }
 
-  /** The removal of a URL comes with removals of keys, which are no values. */
+  /** The keys that go with a URL's removal are no values, nor is the link that marks a return. */
   private boolean isAskedFor(Edit edit) {
     return edit instanceof Edit.Value value
         ? !reads.idleEdits().contains(edit)
             && (value.present() || !value.attribute().equals(BoundUrls.ATTR.name()))
-        : edit instanceof Edit.Member || edit instanceof Edit.MemberName;
+        : (edit instanceof Edit.Member link && link.kind().namesEntries()) || edit instanceof Edit.MemberName;
   }
 
   private Prior replaced(int position, Edit.Replace edit, Entry before) {

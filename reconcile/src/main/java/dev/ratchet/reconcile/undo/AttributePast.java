@@ -192,7 +192,10 @@ final class AttributePast {
     }
     Stamp stamp = word.event().stamp();
     lastVoidVersion = Math.max(lastVoidVersion, stamp.version());
-    write(said, replacesAll(word.change()), (cell, left) -> cell.setByVoid(left != null, stamp));
+    write(said, replacesAll(word.change()), (cell, left) -> {
+cell.setByVoid(left != null, stamp);
+cell.isByUndo = word.isOfUndo();
+});
     isWhole |= form == Form.REPLACED && !meanings.areMembers();
   }
 
@@ -220,8 +223,11 @@ final class AttributePast {
           (cell, left) -> {
             if ((said.get(cell.meaning) instanceof Said one && !isKept(one))
                 || cell.isThere == (left != null)) {
-              set.accept(cell, left);
-            }
+set.accept(cell, left);
+} else if (cell.isDue && cell.isByUndo) {
+// It has crossed an undo's write, which must now be taken back.
+cell.isWanted = left != null;
+}
           });
     } else {
       write(said, false, set);
@@ -290,9 +296,9 @@ final class AttributePast {
     return cells.values().stream().filter(cell -> cell.isDue).toList();
   }
 
-  /** Those on which a void change may have beaten a later one, in an order that is not recorded. */
+  /** Those on which a void change may have had the last word in a way that is not recorded. */
   List<Cell> contested() {
-    return !hasBreak || isOrderKnown
+    return isOrderKnown || meanings.type().equals(Types.MEMBER_END)
         ? List.of()
         : cells.values().stream()
             .filter(

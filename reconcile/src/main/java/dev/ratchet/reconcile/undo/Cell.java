@@ -31,7 +31,13 @@ final class Cell {
   /** What the last void change left, if there is one. */
   @Nullable Boolean byVoid;
 
-  /** When a void change first took it out. */
+  /** Whether that was an undo's. */
+boolean isByUndo;
+
+/** The highest version of those changes. */
+long voidVersion;
+
+/** When a void change first took it out. */
   @Nullable Stamp removal;
 
   Cell(Object meaning, byte[] value, boolean isThere, boolean isWanted) {
@@ -64,6 +70,7 @@ final class Cell {
     isThere = present;
     isDue = true;
     byVoid = present;
+voidVersion = Math.max(voidVersion, stamp.version());
     removal = removal == null && !present ? stamp : removal;
   }
 

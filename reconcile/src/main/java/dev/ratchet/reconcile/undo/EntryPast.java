@@ -9,6 +9,7 @@ import dev.ratchet.state.change.Name;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,8 @@ final class EntryPast {
   private final Map<String, List<Word>> words = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   private final Map<String, AttributePast> attributes = new HashMap<>();
-  private final Directory directory;
+  private final Set<Long> versions = new HashSet<>(0);
+private final Directory directory;
   private @Nullable Name name;
 
   /** Whether a void change has had the last word on the name, and whether the undo bears on any. */
@@ -146,13 +148,15 @@ final class EntryPast {
         : null;
   }
 
-  /** Whether a stored version is above those of the void changes, and that of no event. */
-  boolean isUnexplained(long version, AttributePast past) {
-    return version > past.lastVoidVersion()
-        && events.all().stream().noneMatch(event -> event.stamp().version() == version);
-  }
+  /** Whether a stored version is above that of the last void change there, and is no event's. */
+boolean isUnexplained(long version, long voidVersion) {
+if (version > voidVersion && versions.isEmpty()) {
+events.all().forEach(event -> versions.add(event.stamp().version()));
+}
+return version > voidVersion && !versions.contains(version);
+}
 
-  /** The name that it is to have. Null unless a void change has had the last word on that. */
+/** The name that it is to have. Null unless a void change has had the last word on that. */
   @Nullable Name formerName() {
     return isNameDue && isNameConcerned ? name : null;
   }

@@ -134,7 +134,7 @@ final class MemberUndo {
   private boolean isToBeWritten(Cell cell, Held held) {
     if (held.isThere == cell.isWanted) {
       return false;
-    } else if (subject.past().isUnexplained(held.version, past)) {
+    } else if (subject.past().isUnexplained(held.version, cell.voidVersion)) {
       if (held.version < run.startMillis()) {
         listAsDoubtful(cell);
       } else {
@@ -168,8 +168,7 @@ final class MemberUndo {
       return new Held(
           group.hasValue(
               new Filter.Equal(attr, shown, attr.type().normalize(shown), Dn.parseOrNull(shown))),
-          false,
-          past.lastVoidVersion());
+          false, cell.voidVersion);
     }
     Directory directory = run.directory();
     long id = text.entryIn(attr.type(), cell.value);

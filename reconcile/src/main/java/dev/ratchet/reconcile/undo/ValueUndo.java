@@ -97,7 +97,8 @@ final class ValueUndo {
         standing(attr, meanings).stream().collect(Collectors.groupingBy(meanings::of));
     List<byte[]> going = new ArrayList<>();
     List<byte[]> coming = new ArrayList<>();
-    for (Cell cell : past.due()) {
+    boolean isWrittenSince = false;
+for (Cell cell : past.due()) {
       List<byte[]> forms = held.getOrDefault(cell.meaning, List.of());
       for (byte[] form : meanings.hasStoredForms() ? forms : List.<byte[]>of()) {
         cell.found(form);
@@ -106,6 +107,7 @@ final class ValueUndo {
         continue;
       } else if (!forms.isEmpty() && (cell.isWanted || !mustStay(attr, cell.value))) {
         going.add(forms.getFirst());
+isWrittenSince |= mergesByValue(attr) && subject.past().isUnexplained(NamedValues.versionOf(entry, attr, forms.getFirst()), cell.voidVersion);
         held.remove(cell.meaning);
       }
       if (cell.isWanted && !ends.isOfOutsider(attr, cell.value)) {
@@ -122,10 +124,10 @@ final class ValueUndo {
       coming.removeIf(value -> staying.contains(meanings.asShown(value)));
     }
     boolean isDue = !going.isEmpty() || !coming.isEmpty();
-    if (past.contested().stream().anyMatch(cell -> held.containsKey(cell.meaning) != cell.isWanted)
+    if (isWrittenSince || past.contested().stream().anyMatch(cell -> held.containsKey(cell.meaning) != cell.isWanted)
         || (isDue
             && mergesByValue(attr)
-            && subject.past().isUnexplained(subject.version(attr), past))) {
+            && subject.past().isUnexplained(subject.version(attr), past.lastVoidVersion()))) {
       edits.doubt(attr, UNEXPLAINED);
     } else if (isDue) {
       write(attr, meanings, going, coming);
@@ -199,8 +201,7 @@ final class ValueUndo {
   private void edit(Attr attr, List<byte[]> going, List<byte[]> coming, List<Mod> mods) {
     List<byte[]> removed = edits.shown(attr, going, false);
     List<byte[]> added = edits.shown(attr, coming, true);
-    if (attr.type().holdsNames() || attr.equals(BoundUrls.ATTR)
-        ? added.isEmpty() && removed.isEmpty()
+    if ((attr.type().holdsNames() || attr.equals(BoundUrls.ATTR)) ? added.isEmpty() && removed.isEmpty()
         : Arrays.deepEquals(added.toArray(), removed.toArray())) {
       return;
     }

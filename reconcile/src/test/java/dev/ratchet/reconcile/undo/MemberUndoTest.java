@@ -146,7 +146,20 @@ class MemberUndoTest extends UndoFixture {
   }
 
   @Test
-  void theJobsOwnReplaceIsTakenBack() {
+void aReplaceThatHadNotSeenTheUndoHasTheLastWordToo() {
+letTheJobSwapBobForCat();
+exchange();
+undo();
+asAdminInWest(members("replace", ANN, CAT));
+exchange();
+
+undo();
+
+assertThat(east.values(GROUP, "member")).containsExactlyInAnyOrder(ANN, CAT);
+}
+
+@Test
+void theJobsOwnReplaceIsTakenBack() {
     letTheJobSwapBobForCat();
     as(job, members("replace", ANN, CAT, DEE));
     undo();

@@ -3,6 +3,7 @@ package dev.ratchet.reconcile.undo;
 import static dev.ratchet.write.fixture.WritableStore.ADMIN;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 
+import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.Tombstone;
@@ -27,10 +28,12 @@ final class RandomRequests {
 
   private final Random random;
   private final int spread;
+private final boolean mayBePermissive;
   private final Set<Long> known = new LinkedHashSet<>();
 
   /** Each name, number and unique value is one of about {@code spread}. */
-  RandomRequests(Random random, int spread) {
+  RandomRequests(Random random, int spread, boolean mayBePermissive) {
+this.mayBePermissive = mayBePermissive;
     this.random = random;
     this.spread = spread;
   }
@@ -42,15 +45,15 @@ final class RandomRequests {
         .toList();
   }
 
-  /** Null if it was refused. */
+  /** Null if it was refused. In a cut it only edits values. */
   @Nullable Request next(
-      WritableStore store, boolean onlyValues, BiPredicate<ParsedWrite, WriteOptions> send)
+      WritableStore store, boolean inCut, BiPredicate<ParsedWrite, WriteOptions> send)
       throws LDAPException {
     List<Entry> all = entries(store);
     all.forEach(entry -> known.add(entry.id()));
     Entry place = all.isEmpty() || random.nextBoolean() ? store.entry("o=h") : any(all);
     String rdn = "uid=n" + random.nextInt(spread);
-    int kind = all.isEmpty() ? 0 : onlyValues ? 10 + random.nextInt(8) : random.nextInt(21);
+    int kind = all.isEmpty() ? 0 : inCut ? 10 + random.nextInt(8) : random.nextInt(21);
     if (kind < 3) {
       return add(store, rdn + "," + place, all, send);
     }
@@ -76,13 +79,16 @@ final class RandomRequests {
           ? new Request.Rename(one.id(), parent.id(), fresh, drops ? old : "")
           : null;
     }
-    Request.Edit edit = edit(store, kind, one, all, onlyValues);
+    Request.Edit edit = edit(store, kind, one, all, inCut);
     String ldif =
         modify(one(store, edit), edit.kind() + ": " + edit.attribute() + lines(store, edit));
-    return send.test(
-            store.parse(ldif), new WriteOptions(null, false, false, random.nextBoolean(), false))
-        ? edit
-        : null;
+    WriteOptions options = new WriteOptions(null, false, false, random.nextBoolean() && mayBePermissive, false);
+if (!inCut && random.nextInt(4) == 0) {
+// A conditional write's edits may have stamps of their own.
+String value = Request.Edit.namesEntries(edit.attribute()) ? "o=h" : "1";
+options = options.asserting(Filter.create("(|(%s=%s)(objectClass=*))".formatted(edit.attribute(), value))).needingOwner();
+}
+return send.test(store.parse(ldif), options) ? edit : null;
   }
 
   private static String one(WritableStore store, Request.Edit edit) {

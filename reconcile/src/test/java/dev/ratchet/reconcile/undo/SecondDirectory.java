@@ -154,7 +154,7 @@ final class SecondDirectory {
         parents.put(id, rename.parent());
         rdns.put(id, rename.rdn());
         if (!rename.dropped().isEmpty()) {
-          String[] old = rename.dropped().split("=");
+          String[] old = rename.dropped().split("=", 2);
           send(modify(dn(id), "delete: %1$s|%1$s: %2$s".formatted(old[0], old[1])));
         }
       }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.RecycleBin;
+import dev.ratchet.model.Format;
 import dev.ratchet.reconcile.api.Undoing;
 import dev.ratchet.reconcile.undo.SecondDirectory.Shown;
 import dev.ratchet.security.Security;
@@ -50,7 +51,9 @@ class UndoModelTest extends UndoFixture {
     UNDONE_UNDO,
     RACE,
     KILL,
-    /** The history has lost a change, as when all its keepers were reverted. */
+/** The changes were recorded under format 5, which has no event of one that changes nothing. */
+UPGRADE,
+/** The history has lost a change, as when all its keepers were reverted. */
     GAP
   }
 
@@ -90,10 +93,13 @@ class UndoModelTest extends UndoFixture {
   void itEndsAsIfTheVoidRequestsHadNeverBeenSent(Story story, int seed) throws Exception {
     int spread = seed % 2 == 0 ? 4 : 1000;
     prepare(story, seed, spread);
-    play(20, ADMIN);
+    int format = story == Story.UPGRADE ? Format.FIFTH : Format.NEWEST;
+east.core.format = format;
+west.core.format = format;
+play(20, ADMIN);
     Span first = span(JOB);
     play(25, JOB, JOB, JOB, OTHER_JOB, ADMIN);
-    if (story == Story.CUTS) {
+    if (story == Story.CUTS || story == Story.UPGRADE) {
       cut();
       cut();
     } else if (story == Story.GAP) {
@@ -101,7 +107,9 @@ class UndoModelTest extends UndoFixture {
     }
     Span later = span(random.nextBoolean() ? JOB : OTHER_JOB);
     play(25, JOB, JOB, JOB, OTHER_JOB, ADMIN);
-    List<Span> undos =
+    history.catchUp();
+east.core.format = Format.NEWEST;
+List<Span> undos =
         story != Story.TWO_UNDOS
             ? List.of(first)
             : seed % 4 < 2 ? List.of(first, later) : List.of(later, first);
@@ -120,8 +128,8 @@ class UndoModelTest extends UndoFixture {
   }
 
   private void prepare(Story story, int seed, int spread) throws Exception {
-    random = new Random(seed * 31L + story.ordinal());
-    source = new RandomRequests(random, spread);
+    random = new Random(seed * 31L + story.name().length());
+    source = new RandomRequests(random, spread, story != Story.UPGRADE);
     second = new WritableStore(folder, 3, null);
     far = new Security(west.directory, west.writer, west.core, SiteHelp.NONE, null);
     unique = List.of("", "mail", "uid").get(seed % 3);
@@ -232,7 +240,7 @@ class UndoModelTest extends UndoFixture {
           .forEach(excused::add);
     }
     assertThat(unlistedDifferences(model.shown(), problems)).as(told).isEmpty();
-    if (story != Story.GAP && story != Story.RACE && model.isPossible(unique)) {
+    if (!Set.of(Story.GAP, Story.RACE, Story.UPGRADE).contains(story) && model.isPossible(unique)) {
       assertThat(problems).as(told).isEmpty();
     }
   }
