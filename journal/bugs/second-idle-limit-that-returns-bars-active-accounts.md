@@ -6,6 +6,6 @@
 
 **Cause.** The limit that has just returned passes for one that kept the recording of sign-ins on.
 
-**Open.** This is a gap in [the rule for a limit that returns](undo-of-a-deleted-idle-limit-bars-active-accounts.md). We added no further exception. The exact fix would store since when sign-ins have been recorded without a break.
+**Fix.** A limit that was off for over half of its length counts from its return, whatever other policies have.
 
-**Test.** `known-issues/signin/second-idle-limit-that-returns-bars-active-accounts.py`, expected to fail.
+**Test.** `BarUndoTest.soDoesALimitThatReturnsAfterAnother`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only a modify starts a limit anew, and an undelete keeps its old stamp.
 
-**Open.** This is a gap in [the rule for a limit that returns](undo-of-a-deleted-idle-limit-bars-active-accounts.md). We added no further exception. The exact fix would store since when sign-ins have been recorded without a break.
+**Fix.** A policy that was in the recycle bin for over half of its limit counts from its undelete. That is read from the entry, so it holds whichever command brings it back.
 
-**Test.** `known-issues/signin/undo-of-a-deleted-policy-bars-active-accounts.py`, expected to fail.
+**Test.** `BarUndoTest.anUndeletedPolicyCountsFromItsReturnOnlyAfterLong`.

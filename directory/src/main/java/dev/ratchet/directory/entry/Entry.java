@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.directory.published.SyncFloor;
+import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.directory.tree.Place;
 import dev.ratchet.directory.tree.Tree;
 import dev.ratchet.model.Stamp;
@@ -434,7 +435,12 @@ public final class Entry implements FilterTarget {
     return new Entry(lookup, next, place);
   }
 
-  /** This entry with another record of the same name, and nothing worked out from it yet. */
+  /** The versions at which it was undeleted, in order. */
+public long[] returns() {
+return new FormerNames(lookup.published().store()).returns(id());
+}
+
+/** This entry with another record of the same name, and nothing worked out from it yet. */
   public Entry with(Row other) {
     return new Entry(lookup, other, place);
   }

@@ -1,8 +1,10 @@
 package dev.ratchet.reconcile.undo;
 
+import static dev.ratchet.write.fixture.WritableStore.ADMIN;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.CAT;
+import static dev.ratchet.write.fixture.WritableStore.delete;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static dev.ratchet.write.fixture.WritableStore.person;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -12,6 +14,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An undo and what keeps an account from signing in. */
@@ -62,8 +65,61 @@ class BarUndoTest extends UndoFixture {
     assertThat(signsIn(dee, "pw")).isTrue();
   }
 
-  @Test
-  void aDisableThatWasLiftedBeforeTheJobStaysLifted() {
+  private static final String DEE = "uid=dee,o=h";
+private static final String POLICY = "cn=policy,cn=config";
+
+private static String policy(String dn, String member) {
+return "dn: " + dn + "|objectClass: ratchetPolicy|ratchetMaxIdle: 3600|member: " + member;
+}
+
+@Test
+void aSignInWhileTheLimitWasBrieflyOffCounts() throws InterruptedException {
+as(admin, person(DEE), policy(POLICY, DEE));
+passOnBoth(3_000_000);
+begin();
+as(job, modify(POLICY, "delete: ratchetMaxIdle"));
+assertThat(signsIn(DEE, "pw")).isTrue();
+for (int tries = 0; tries < 1000 && east.values(DEE, "ratchetLastSignIn").isEmpty(); tries++) { Thread.sleep(5); }
+
+undo();
+passOnBoth(1_000_000);
+
+assertThat(signsIn(DEE, "pw")).isTrue();
+}
+
+@ParameterizedTest
+@CsvSource({"1000, false", "4000000, true"})
+void anUndeletedPolicyCountsFromItsReturnOnlyAfterLong(long millis, boolean signsIn) {
+as(admin, person(DEE), policy(POLICY, DEE));
+passOnBoth(4_000_000);
+begin();
+as(job, delete(POLICY));
+passOnBoth(millis);
+
+undo();
+
+assertThat(signsIn(DEE, "pw")).isEqualTo(signsIn);
+}
+
+@Test
+void soDoesALimitThatReturnsAfterAnother() {
+String other = "cn=other,cn=config";
+as(admin, person(DEE), policy(POLICY, DEE), policy(other, BOB));
+begin();
+as(job, modify(POLICY, "delete: ratchetMaxIdle"));
+as(admin, modify(other, "delete: ratchetMaxIdle"));
+passOnBoth(4_000_000);
+
+for (String author : List.of(ADMIN, JOB)) {
+undone = author;
+undo();
+}
+
+assertThat(signsIn(DEE, "pw")).isTrue();
+}
+
+@Test
+void aDisableThatWasLiftedBeforeTheJobStaysLifted() {
     save(
         east,
         modify(

@@ -8,6 +8,7 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.state.AttributeState;
 import dev.ratchet.write.request.Mod;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -35,10 +36,35 @@ final class IdleLimit {
       return Times.NEVER;
     }
     long first = Math.min(writtenAt(policy), generalSince);
-    return policy.first(Types.IDLE_SINCE.attr()) instanceof byte[] kept
-        ? Times.millis(kept, first)
-        : first;
-  }
+    long start = policy.first(Types.IDLE_SINCE.attr()) instanceof byte[] kept ? Times.millis(kept, first) : first;
+return Math.max(start, Math.min(returnAfterLong(policy), generalSince));
+}
+
+/** When it was last undeleted after a time in the bin that {@link #isLong}, or 0. */
+private static long returnAfterLong(Entry policy) {
+long seconds = Objects.requireNonNull(PolicySetting.parse(Objects.requireNonNull(policy.first(LIMIT))));
+long last = 0;
+for (long back : policy.returns()) {
+long gone = policy.state().deletions().stream().mapToLong(deletion -> deletion.stamp().version()).filter(version -> version <= back).max().orElse(back);
+last = isLong(back - gone, seconds) ? back : last;
+}
+return last;
+}
+
+/** Whether a limit that has been off for so long counts from its return. */
+private static boolean isLong(long offMillis, long limitSeconds) {
+return offMillis / 1000 > limitSeconds / 2;
+}
+
+/** When its limit was turned off, or 0 if it has one or has never had one. */
+static long endedAt(Entry policy) {
+return !isOn(policy) && policy.has(Types.IDLE_SINCE.attr()) ? writtenAt(policy) : 0;
+}
+
+/** The shortest limit that could come back with its old start after that time without one. */
+static long shortestToReturn(long offMillis) {
+return Math.max(1, 2 * offMillis);
+}
 
   /** A conditional write keeps the version that it read, and only its stamp has the time. */
   private static long writtenAt(Entry policy) {
@@ -56,11 +82,8 @@ final class IdleLimit {
     return Stream.concat(mods.stream(), Stream.of(start)).toList();
   }
 
-  /**
-   * Whether a modify sets a limit where there has been none for over half of its length. Unless
-   * another policy has kept the recording on, an old start would then bar active accounts too.
-   */
-  static boolean returnsAfterLong(Entry policy, List<Mod> mods, long now) {
+  /** Whether a modify sets a limit that has been off for too long to keep its start. */
+static boolean returnsAfterLong(Entry policy, List<Mod> mods, long now) {
     return !isOn(policy)
         && writtenAt(policy) > 0
         && mods.stream()
@@ -69,7 +92,7 @@ final class IdleLimit {
             .anyMatch(value ->
                 PolicySetting.parse(value) instanceof Long seconds
                     && seconds > 0
-                    && (now - writtenAt(policy)) / 1000 > seconds / 2);
+                    && isLong(now - writtenAt(policy), seconds));
   }
 
   /** A modify, without the start that an undo or a backup brings. */

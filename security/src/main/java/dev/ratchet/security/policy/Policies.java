@@ -38,6 +38,11 @@ public final class Policies {
   private final Map<Long, Long> maxIdleSetAt = new HashMap<>();
   final long generalMaxIdleSetAt;
   final long shortestIdleMillis;
+
+/** When a policy's idle limit was last turned off, or 0. */
+final long lastIdleEndMillis;
+
+
   private final Map<GeneralSetting, List<byte[]>> ofAll = new EnumMap<>(GeneralSetting.class);
 
   /** {@code strays} lie under cn=LostAndFound, and can only make a policy stricter. */
@@ -72,7 +77,8 @@ public final class Policies {
                 .flatMap(Collection::stream)
                 .mapToLong(PolicySetting.MAX_IDLE::in)
                 .reduce(0, PolicySetting.MAX_IDLE::stricterOf);
-    forMembers.addAll(ofMembers.keySet());
+    lastIdleEndMillis = configuration.stream().mapToLong(IdleLimit::endedAt).max().orElse(0);
+forMembers.addAll(ofMembers.keySet());
     forMembers.addAll(ofStrays.keySet());
     milder =
         ofMembers.entrySet().stream()

@@ -230,7 +230,7 @@ public final class Authenticator {
 
   /** The account may yet join any policy, but the administrator is never dormant. */
   private void noteSignIn(Entry account) {
-    long maxIdle = configuration.shortestIdleMillis();
+    long maxIdle = configuration.shortestIdleMillis(clock.millis());
     if (maxIdle > 0 && !root(account)) {
       lastSignIns.signedIn(account, maxIdle, clock.millis());
     }

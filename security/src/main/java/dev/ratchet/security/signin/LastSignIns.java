@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Keeps ratchetLastSignIn while any policy has an idle limit, with few writes. */
+/** Keeps ratchetLastSignIn once any policy has had an idle limit, with few writes. */
 final class LastSignIns {
   private static final long COARSEST_MILLIS = Duration.ofDays(7).toMillis();
   private static final int STEPS_TO_DORMANCY = 10;
