@@ -32,3 +32,37 @@ Under format 6 an event also has the values that its change only wrote again, an
 | A removal from a group as a use | Whoever cleans up by hand would keep the job's entries alive. So would a delete of a child, if a deleted entry's add kept its parent. Neither counts. |
 
 `recover` makes the same change for swapped values and for an undelete with other values, and orders them with the same search for rings. It keeps its own planner, which also chooses among places and adds entries again.
+
+## What the check found in the new code
+
+The first version passed, so we widened the check, and it found three mistakes.
+
+- A replace of members that crossed an undo's write counted as not having seen that member, so the undo's value stayed. The replace now decides, and the undo goes back to the group.
+- A rename that changes no value still keeps its name's value. Undoing it did not look at that attribute.
+- In old history, a stored version was compared with the attribute's last void change, and not the value's. A member that someone had added again in between was removed, and not listed.
+
+One limit stays. Format 5 has no event of a write that changes nothing, so once the author has overwritten that value, nothing shows it.
+
+## Measured
+
+Each history has 70 or more requests, of which the undone author sends about 30. Names, numbers and addresses come from a small or a large set. These are the histories that end with a list, of 50 for each cell. With a whole history of format 6 and no race, the test checks that each of them has a true clash, such as a name that two entries want or a parent that someone has deleted.
+
+| History | 1,000 names | 4 names |
+|---|---|---|
+| One undo | 4 | 22 |
+| With two cuts | 3 | 19 |
+| Two undos | 4 | 20 |
+| An undone undo, run again | 7 | 21 |
+| A writer races with it | 3 | 20 |
+| Killed and run again | 3 | 18 |
+| Recorded under format 5, with cuts | 7 | 21 |
+| A lost change | 50 | 50 |
+
+An undo of 200,000 changes to 100,000 people, on two servers: 150,000 modifies, 20,000 member changes, and 10,000 each of renames, deletes and adds. Another client edited about 35 entries a second meanwhile. Both releases ran at the same time on the same eight cores of a busy machine, three times.
+
+| Release | Seconds | Processor seconds of the servers |
+|---|---|---|
+| 0.7.0 | 69, 62, 70 | 142, 136, 156 |
+| This design | 65, 59, 68 | 136, 137, 146 |
+
+Every run exited 0, and left the directory as it had been. So did a run after the command and one server had been killed part of the way.

@@ -83,7 +83,9 @@ final class AttributeEditor {
   private boolean swapsOnlyValue(Stamping stamping) {
     return before.size() == 1
         && after.size() == 1
-        && !deleted.isEmpty() && !added.isEmpty() && !attr.type().operational()
+        && !deleted.isEmpty()
+        && !added.isEmpty()
+        && !attr.type().operational()
         && stamping.condition().reads(attr.type());
   }
 

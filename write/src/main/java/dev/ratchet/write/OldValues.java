@@ -85,7 +85,8 @@ final class OldValues {
     return edit instanceof Edit.Value value
         ? !reads.idleEdits().contains(edit)
             && (value.present() || !value.attribute().equals(BoundUrls.ATTR.name()))
-        : (edit instanceof Edit.Member link && link.kind().namesEntries()) || edit instanceof Edit.MemberName;
+        : (edit instanceof Edit.Member link && link.kind().namesEntries())
+            || edit instanceof Edit.MemberName;
   }
 
   private Prior replaced(int position, Edit.Replace edit, Entry before) {

@@ -436,11 +436,11 @@ public final class Entry implements FilterTarget {
   }
 
   /** The versions at which it was undeleted, in order. */
-public long[] returns() {
-return new FormerNames(lookup.published().store()).returns(id());
-}
+  public long[] returns() {
+    return new FormerNames(lookup.published().store()).returns(id());
+  }
 
-/** This entry with another record of the same name, and nothing worked out from it yet. */
+  /** This entry with another record of the same name, and nothing worked out from it yet. */
   public Entry with(Row other) {
     return new Entry(lookup, other, place);
   }

@@ -192,10 +192,13 @@ final class AttributePast {
     }
     Stamp stamp = word.event().stamp();
     lastVoidVersion = Math.max(lastVoidVersion, stamp.version());
-    write(said, replacesAll(word.change()), (cell, left) -> {
-cell.setByVoid(left != null, stamp);
-cell.isByUndo = word.isOfUndo();
-});
+    write(
+        said,
+        replacesAll(word.change()),
+        (cell, left) -> {
+          cell.setByVoid(left != null, stamp);
+          cell.isByUndo = word.isOfUndo();
+        });
     isWhole |= form == Form.REPLACED && !meanings.areMembers();
   }
 
@@ -223,11 +226,11 @@ cell.isByUndo = word.isOfUndo();
           (cell, left) -> {
             if ((said.get(cell.meaning) instanceof Said one && !isKept(one))
                 || cell.isThere == (left != null)) {
-set.accept(cell, left);
-} else if (cell.isDue && cell.isByUndo) {
-// It has crossed an undo's write, which must now be taken back.
-cell.isWanted = left != null;
-}
+              set.accept(cell, left);
+            } else if (cell.isDue && cell.isByUndo) {
+              // It has crossed an undo's write, which must now be taken back.
+              cell.isWanted = left != null;
+            }
           });
     } else {
       write(said, false, set);

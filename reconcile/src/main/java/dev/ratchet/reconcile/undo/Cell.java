@@ -32,12 +32,12 @@ final class Cell {
   @Nullable Boolean byVoid;
 
   /** Whether that was an undo's. */
-boolean isByUndo;
+  boolean isByUndo;
 
-/** The highest version of those changes. */
-long voidVersion;
+  /** The highest version of those changes. */
+  long voidVersion;
 
-/** When a void change first took it out. */
+  /** When a void change first took it out. */
   @Nullable Stamp removal;
 
   Cell(Object meaning, byte[] value, boolean isThere, boolean isWanted) {
@@ -70,7 +70,7 @@ long voidVersion;
     isThere = present;
     isDue = true;
     byVoid = present;
-voidVersion = Math.max(voidVersion, stamp.version());
+    voidVersion = Math.max(voidVersion, stamp.version());
     removal = removal == null && !present ? stamp : removal;
   }
 

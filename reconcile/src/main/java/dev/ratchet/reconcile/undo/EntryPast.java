@@ -4,6 +4,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.history.ValueChange.Form;
+import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.change.Name;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How one entry would stand without the void changes, as far as one undo bears on it. */
@@ -31,7 +33,7 @@ final class EntryPast {
 
   private final Map<String, AttributePast> attributes = new HashMap<>();
   private final Set<Long> versions = new HashSet<>(0);
-private final Directory directory;
+  private final Directory directory;
   private @Nullable Name name;
 
   /** Whether a void change has had the last word on the name, and whether the undo bears on any. */
@@ -48,7 +50,7 @@ private final Directory directory;
     for (Event event : events.all()) {
       if (event.kind() != Event.Kind.MEMBERSHIP && scope.concerns(event, events.isVoid(event))) {
         concerned.add(event);
-        event.values().forEach(change -> words.putIfAbsent(change.attribute(), new ArrayList<>(2)));
+        attributesOf(event).forEach(attribute -> words.putIfAbsent(attribute, new ArrayList<>(2)));
       }
     }
     for (Event event : events.all()) {
@@ -56,6 +58,15 @@ private final Directory directory;
         take(event, concerned.contains(event), scope.sinceMillis);
       }
     }
+  }
+
+  /** A rename may have been the only reason to keep a value that it found. */
+  private Stream<String> attributesOf(Event event) {
+    return Stream.concat(
+        event.values().stream().map(ValueChange::attribute),
+        Stream.ofNullable(event.newName())
+            .flatMap(given -> Rdn.of(given.rdn()).avas().stream())
+            .map(ava -> directory.schema().type(ava.type().name()).name()));
   }
 
   private void take(Event event, boolean isConcerned, long sinceMillis) {
@@ -149,14 +160,14 @@ private final Directory directory;
   }
 
   /** Whether a stored version is above that of the last void change there, and is no event's. */
-boolean isUnexplained(long version, long voidVersion) {
-if (version > voidVersion && versions.isEmpty()) {
-events.all().forEach(event -> versions.add(event.stamp().version()));
-}
-return version > voidVersion && !versions.contains(version);
-}
+  boolean isUnexplained(long version, long voidVersion) {
+    if (version > voidVersion && versions.isEmpty()) {
+      events.all().forEach(event -> versions.add(event.stamp().version()));
+    }
+    return version > voidVersion && !versions.contains(version);
+  }
 
-/** The name that it is to have. Null unless a void change has had the last word on that. */
+  /** The name that it is to have. Null unless a void change has had the last word on that. */
   @Nullable Name formerName() {
     return isNameDue && isNameConcerned ? name : null;
   }

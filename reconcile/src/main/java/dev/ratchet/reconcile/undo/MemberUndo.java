@@ -168,7 +168,8 @@ final class MemberUndo {
       return new Held(
           group.hasValue(
               new Filter.Equal(attr, shown, attr.type().normalize(shown), Dn.parseOrNull(shown))),
-          false, cell.voidVersion);
+          false,
+          cell.voidVersion);
     }
     Directory directory = run.directory();
     long id = text.entryIn(attr.type(), cell.value);

@@ -38,8 +38,8 @@ final class SecretUndo {
     for (Word word : words) {
       if (word.change().form() != ValueChange.Form.SECRET || word.event().author().isServer()) {
         continue;
-}
-if (word.isOfUndo()) {
+      }
+      if (word.isOfUndo()) {
         wasVoided = true;
       } else if (!word.isVoid()) {
         overruledBy = lastVoid == null ? null : word;

@@ -98,7 +98,7 @@ final class ValueUndo {
     List<byte[]> going = new ArrayList<>();
     List<byte[]> coming = new ArrayList<>();
     boolean isWrittenSince = false;
-for (Cell cell : past.due()) {
+    for (Cell cell : past.due()) {
       List<byte[]> forms = held.getOrDefault(cell.meaning, List.of());
       for (byte[] form : meanings.hasStoredForms() ? forms : List.<byte[]>of()) {
         cell.found(form);
@@ -107,7 +107,12 @@ for (Cell cell : past.due()) {
         continue;
       } else if (!forms.isEmpty() && (cell.isWanted || !mustStay(attr, cell.value))) {
         going.add(forms.getFirst());
-isWrittenSince |= mergesByValue(attr) && subject.past().isUnexplained(NamedValues.versionOf(entry, attr, forms.getFirst()), cell.voidVersion);
+        isWrittenSince |=
+            mergesByValue(attr)
+                && subject
+                    .past()
+                    .isUnexplained(
+                        NamedValues.versionOf(entry, attr, forms.getFirst()), cell.voidVersion);
         held.remove(cell.meaning);
       }
       if (cell.isWanted && !ends.isOfOutsider(attr, cell.value)) {
@@ -124,7 +129,9 @@ isWrittenSince |= mergesByValue(attr) && subject.past().isUnexplained(NamedValue
       coming.removeIf(value -> staying.contains(meanings.asShown(value)));
     }
     boolean isDue = !going.isEmpty() || !coming.isEmpty();
-    if (isWrittenSince || past.contested().stream().anyMatch(cell -> held.containsKey(cell.meaning) != cell.isWanted)
+    if (isWrittenSince
+        || past.contested().stream()
+            .anyMatch(cell -> held.containsKey(cell.meaning) != cell.isWanted)
         || (isDue
             && mergesByValue(attr)
             && subject.past().isUnexplained(subject.version(attr), past.lastVoidVersion()))) {
@@ -201,7 +208,8 @@ isWrittenSince |= mergesByValue(attr) && subject.past().isUnexplained(NamedValue
   private void edit(Attr attr, List<byte[]> going, List<byte[]> coming, List<Mod> mods) {
     List<byte[]> removed = edits.shown(attr, going, false);
     List<byte[]> added = edits.shown(attr, coming, true);
-    if ((attr.type().holdsNames() || attr.equals(BoundUrls.ATTR)) ? added.isEmpty() && removed.isEmpty()
+    if ((attr.type().holdsNames() || attr.equals(BoundUrls.ATTR))
+        ? added.isEmpty() && removed.isEmpty()
         : Arrays.deepEquals(added.toArray(), removed.toArray())) {
       return;
     }

@@ -66,60 +66,62 @@ class BarUndoTest extends UndoFixture {
   }
 
   private static final String DEE = "uid=dee,o=h";
-private static final String POLICY = "cn=policy,cn=config";
+  private static final String POLICY = "cn=policy,cn=config";
 
-private static String policy(String dn, String member) {
-return "dn: " + dn + "|objectClass: ratchetPolicy|ratchetMaxIdle: 3600|member: " + member;
-}
+  private static String policy(String dn, String member) {
+    return "dn: " + dn + "|objectClass: ratchetPolicy|ratchetMaxIdle: 3600|member: " + member;
+  }
 
-@Test
-void aSignInWhileTheLimitWasBrieflyOffCounts() throws InterruptedException {
-as(admin, person(DEE), policy(POLICY, DEE));
-passOnBoth(3_000_000);
-begin();
-as(job, modify(POLICY, "delete: ratchetMaxIdle"));
-assertThat(signsIn(DEE, "pw")).isTrue();
-for (int tries = 0; tries < 1000 && east.values(DEE, "ratchetLastSignIn").isEmpty(); tries++) { Thread.sleep(5); }
+  @Test
+  void aSignInWhileTheLimitWasBrieflyOffCounts() throws InterruptedException {
+    as(admin, person(DEE), policy(POLICY, DEE));
+    passOnBoth(3_000_000);
+    begin();
+    as(job, modify(POLICY, "delete: ratchetMaxIdle"));
+    assertThat(signsIn(DEE, "pw")).isTrue();
+    for (int tries = 0; tries < 1000 && east.values(DEE, "ratchetLastSignIn").isEmpty(); tries++) {
+      Thread.sleep(5);
+    }
 
-undo();
-passOnBoth(1_000_000);
+    undo();
+    passOnBoth(1_000_000);
 
-assertThat(signsIn(DEE, "pw")).isTrue();
-}
+    assertThat(signsIn(DEE, "pw")).isTrue();
+  }
 
-@ParameterizedTest
-@CsvSource({"1000, false", "4000000, true"})
-void anUndeletedPolicyCountsFromItsReturnOnlyAfterLong(long millis, boolean signsIn) {
-as(admin, person(DEE), policy(POLICY, DEE));
-passOnBoth(4_000_000);
-begin();
-as(job, delete(POLICY));
-passOnBoth(millis);
+  @ParameterizedTest
+  @CsvSource({"1000, false", "4000000, true"})
+  void anUndeletedPolicyCountsFromItsReturnOnlyAfterLong(long millis, boolean signsIn) {
+    as(admin, person(DEE), policy(POLICY, DEE));
+    passOnBoth(4_000_000);
+    begin();
+    as(job, delete(POLICY));
+    passOnBoth(millis);
 
-undo();
+    undo();
 
-assertThat(signsIn(DEE, "pw")).isEqualTo(signsIn);
-}
+    assertThat(signsIn(DEE, "pw")).isEqualTo(signsIn);
+  }
 
-@Test
-void soDoesALimitThatReturnsAfterAnother() {
-String other = "cn=other,cn=config";
-as(admin, person(DEE), policy(POLICY, DEE), policy(other, BOB));
-begin();
-as(job, modify(POLICY, "delete: ratchetMaxIdle"));
-as(admin, modify(other, "delete: ratchetMaxIdle"));
-passOnBoth(4_000_000);
+  @Test
+  void soDoesALimitThatReturnsAfterAnother() {
+    String other = "cn=other,cn=config";
+    as(admin, person(DEE), policy(POLICY, DEE), policy(other, BOB));
+    begin();
+    as(job, modify(POLICY, "delete: ratchetMaxIdle"));
+    as(admin, modify(other, "delete: ratchetMaxIdle"));
+    passOnBoth(4_000_000);
 
-for (String author : List.of(ADMIN, JOB)) {
-undone = author;
-undo();
-}
+    for (String author : List.of(ADMIN, JOB)) {
+      undone = author;
+      undo();
+    }
 
-assertThat(signsIn(DEE, "pw")).isTrue();
-}
+    assertThat(signsIn(DEE, "pw")).isTrue();
+  }
 
-@Test
-void aDisableThatWasLiftedBeforeTheJobStaysLifted() {
+  @Test
+  void aDisableThatWasLiftedBeforeTheJobStaysLifted() {
     save(
         east,
         modify(

@@ -146,20 +146,20 @@ class MemberUndoTest extends UndoFixture {
   }
 
   @Test
-void aReplaceThatHadNotSeenTheUndoHasTheLastWordToo() {
-letTheJobSwapBobForCat();
-exchange();
-undo();
-asAdminInWest(members("replace", ANN, CAT));
-exchange();
+  void aReplaceThatHadNotSeenTheUndoHasTheLastWordToo() {
+    letTheJobSwapBobForCat();
+    exchange();
+    undo();
+    asAdminInWest(members("replace", ANN, CAT));
+    exchange();
 
-undo();
+    undo();
 
-assertThat(east.values(GROUP, "member")).containsExactlyInAnyOrder(ANN, CAT);
-}
+    assertThat(east.values(GROUP, "member")).containsExactlyInAnyOrder(ANN, CAT);
+  }
 
-@Test
-void theJobsOwnReplaceIsTakenBack() {
+  @Test
+  void theJobsOwnReplaceIsTakenBack() {
     letTheJobSwapBobForCat();
     as(job, members("replace", ANN, CAT, DEE));
     undo();

@@ -28,12 +28,12 @@ final class RandomRequests {
 
   private final Random random;
   private final int spread;
-private final boolean mayBePermissive;
+  private final boolean mayBePermissive;
   private final Set<Long> known = new LinkedHashSet<>();
 
   /** Each name, number and unique value is one of about {@code spread}. */
   RandomRequests(Random random, int spread, boolean mayBePermissive) {
-this.mayBePermissive = mayBePermissive;
+    this.mayBePermissive = mayBePermissive;
     this.random = random;
     this.spread = spread;
   }
@@ -82,13 +82,18 @@ this.mayBePermissive = mayBePermissive;
     Request.Edit edit = edit(store, kind, one, all, inCut);
     String ldif =
         modify(one(store, edit), edit.kind() + ": " + edit.attribute() + lines(store, edit));
-    WriteOptions options = new WriteOptions(null, false, false, random.nextBoolean() && mayBePermissive, false);
-if (!inCut && random.nextInt(4) == 0) {
-// A conditional write's edits may have stamps of their own.
-String value = Request.Edit.namesEntries(edit.attribute()) ? "o=h" : "1";
-options = options.asserting(Filter.create("(|(%s=%s)(objectClass=*))".formatted(edit.attribute(), value))).needingOwner();
-}
-return send.test(store.parse(ldif), options) ? edit : null;
+    WriteOptions options =
+        new WriteOptions(null, false, false, random.nextBoolean() && mayBePermissive, false);
+    if (!inCut && random.nextInt(4) == 0) {
+      // A conditional write's edits may have stamps of their own.
+      String value = Request.Edit.namesEntries(edit.attribute()) ? "o=h" : "1";
+      options =
+          options
+              .asserting(
+                  Filter.create("(|(%s=%s)(objectClass=*))".formatted(edit.attribute(), value)))
+              .needingOwner();
+    }
+    return send.test(store.parse(ldif), options) ? edit : null;
   }
 
   private static String one(WritableStore store, Request.Edit edit) {

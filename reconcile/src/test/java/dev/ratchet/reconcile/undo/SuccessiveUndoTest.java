@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.model.Format;
+import dev.ratchet.write.fixture.WritableStore;
 import dev.ratchet.write.request.WriteOptions;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -179,6 +180,18 @@ class SuccessiveUndoTest extends UndoFixture {
     undo();
 
     assertThat(east.values(ANN, "sn")).containsExactly("One");
+  }
+
+  @Test
+  void aValueGoesOnceTheMoveThatKeptItAsANameIsUndone() {
+    as(job, WritableStore.rename(BOB, "uid=wrong", null));
+    as(admin, WritableStore.rename("uid=wrong," + ICU, "uid=wrong", "o=h"));
+    undo();
+
+    undone = ADMIN;
+    undo();
+
+    assertThat(east.values(BOB, "uid")).containsExactly("bob");
   }
 
   @Test

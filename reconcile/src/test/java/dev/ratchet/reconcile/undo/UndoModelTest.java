@@ -51,9 +51,9 @@ class UndoModelTest extends UndoFixture {
     UNDONE_UNDO,
     RACE,
     KILL,
-/** The changes were recorded under format 5, which has no event of one that changes nothing. */
-UPGRADE,
-/** The history has lost a change, as when all its keepers were reverted. */
+    /** The changes were recorded under format 5, which has no event of one that changes nothing. */
+    UPGRADE,
+    /** The history has lost a change, as when all its keepers were reverted. */
     GAP
   }
 
@@ -94,9 +94,9 @@ UPGRADE,
     int spread = seed % 2 == 0 ? 4 : 1000;
     prepare(story, seed, spread);
     int format = story == Story.UPGRADE ? Format.FIFTH : Format.NEWEST;
-east.core.format = format;
-west.core.format = format;
-play(20, ADMIN);
+    east.core.format = format;
+    west.core.format = format;
+    play(20, ADMIN);
     Span first = span(JOB);
     play(25, JOB, JOB, JOB, OTHER_JOB, ADMIN);
     if (story == Story.CUTS || story == Story.UPGRADE) {
@@ -108,8 +108,8 @@ play(20, ADMIN);
     Span later = span(random.nextBoolean() ? JOB : OTHER_JOB);
     play(25, JOB, JOB, JOB, OTHER_JOB, ADMIN);
     history.catchUp();
-east.core.format = Format.NEWEST;
-List<Span> undos =
+    east.core.format = Format.NEWEST;
+    List<Span> undos =
         story != Story.TWO_UNDOS
             ? List.of(first)
             : seed % 4 < 2 ? List.of(first, later) : List.of(later, first);

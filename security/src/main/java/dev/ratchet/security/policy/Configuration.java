@@ -81,16 +81,19 @@ public final class Configuration {
   }
 
   /**
- * The shortest ratchetMaxIdle that sign-ins must be recorded for, or 0 for none. One that was turned
- * off counts, since an undo can bring it back with its start.
- */
-public long shortestIdleMillis(long now) {
-Policies policies = current().entries.policies;
-long returning = policies.lastIdleEndMillis == 0 ? 0 : IdleLimit.shortestToReturn(now - policies.lastIdleEndMillis);
-return PolicySetting.MAX_IDLE.stricterOf(policies.shortestIdleMillis, returning);
-}
+   * The shortest ratchetMaxIdle that sign-ins must be recorded for, or 0 for none. One that was
+   * turned off counts, since an undo can bring it back with its start.
+   */
+  public long shortestIdleMillis(long now) {
+    Policies policies = current().entries.policies;
+    long returning =
+        policies.lastIdleEndMillis == 0
+            ? 0
+            : IdleLimit.shortestToReturn(now - policies.lastIdleEndMillis);
+    return PolicySetting.MAX_IDLE.stricterOf(policies.shortestIdleMillis, returning);
+  }
 
-/** Since when the account's sign-ins have been recorded. */
+  /** Since when the account's sign-ins have been recorded. */
   public long idleCountsFrom(Entry account) {
     return current().entries.policies.idleCountsFrom(account);
   }
@@ -109,9 +112,8 @@ return PolicySetting.MAX_IDLE.stricterOf(policies.shortestIdleMillis, returning)
 
   /** Completes a modify that changes a policy's idle limit, so that it wakes no dormant account. */
   public List<Mod> keepingIdleTime(Entry current, List<Mod> mods, long now) {
-    if (current.isWithin(EntryId.CONFIG)
-        
-        && IdleLimit.returnsAfterLong(current, mods, now)) {
+    if (current.isWithin(EntryId.CONFIG) && IdleLimit.returnsAfterLong(current, mods, now)) {
+
       return IdleLimit.startingAnew(mods);
     }
     return current.isWithin(EntryId.CONFIG) && IdleLimit.isChangedBy(mods)

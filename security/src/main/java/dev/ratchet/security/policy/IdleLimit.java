@@ -36,35 +36,44 @@ final class IdleLimit {
       return Times.NEVER;
     }
     long first = Math.min(writtenAt(policy), generalSince);
-    long start = policy.first(Types.IDLE_SINCE.attr()) instanceof byte[] kept ? Times.millis(kept, first) : first;
-return Math.max(start, Math.min(returnAfterLong(policy), generalSince));
-}
+    long start =
+        policy.first(Types.IDLE_SINCE.attr()) instanceof byte[] kept
+            ? Times.millis(kept, first)
+            : first;
+    return Math.max(start, Math.min(returnAfterLong(policy), generalSince));
+  }
 
-/** When it was last undeleted after a time in the bin that {@link #isLong}, or 0. */
-private static long returnAfterLong(Entry policy) {
-long seconds = Objects.requireNonNull(PolicySetting.parse(Objects.requireNonNull(policy.first(LIMIT))));
-long last = 0;
-for (long back : policy.returns()) {
-long gone = policy.state().deletions().stream().mapToLong(deletion -> deletion.stamp().version()).filter(version -> version <= back).max().orElse(back);
-last = isLong(back - gone, seconds) ? back : last;
-}
-return last;
-}
+  /** When it was last undeleted after a time in the bin that {@link #isLong}, or 0. */
+  private static long returnAfterLong(Entry policy) {
+    long seconds =
+        Objects.requireNonNull(PolicySetting.parse(Objects.requireNonNull(policy.first(LIMIT))));
+    long last = 0;
+    for (long back : policy.returns()) {
+      long gone =
+          policy.state().deletions().stream()
+              .mapToLong(deletion -> deletion.stamp().version())
+              .filter(version -> version <= back)
+              .max()
+              .orElse(back);
+      last = isLong(back - gone, seconds) ? back : last;
+    }
+    return last;
+  }
 
-/** Whether a limit that has been off for so long counts from its return. */
-private static boolean isLong(long offMillis, long limitSeconds) {
-return offMillis / 1000 > limitSeconds / 2;
-}
+  /** Whether a limit that has been off for so long counts from its return. */
+  private static boolean isLong(long offMillis, long limitSeconds) {
+    return offMillis / 1000 > limitSeconds / 2;
+  }
 
-/** When its limit was turned off, or 0 if it has one or has never had one. */
-static long endedAt(Entry policy) {
-return !isOn(policy) && policy.has(Types.IDLE_SINCE.attr()) ? writtenAt(policy) : 0;
-}
+  /** When its limit was turned off, or 0 if it has one or has never had one. */
+  static long endedAt(Entry policy) {
+    return !isOn(policy) && policy.has(Types.IDLE_SINCE.attr()) ? writtenAt(policy) : 0;
+  }
 
-/** The shortest limit that could come back with its old start after that time without one. */
-static long shortestToReturn(long offMillis) {
-return Math.max(1, 2 * offMillis);
-}
+  /** The shortest limit that could come back with its old start after that time without one. */
+  static long shortestToReturn(long offMillis) {
+    return Math.max(1, 2 * offMillis);
+  }
 
   /** A conditional write keeps the version that it read, and only its stamp has the time. */
   private static long writtenAt(Entry policy) {
@@ -83,7 +92,7 @@ return Math.max(1, 2 * offMillis);
   }
 
   /** Whether a modify sets a limit that has been off for too long to keep its start. */
-static boolean returnsAfterLong(Entry policy, List<Mod> mods, long now) {
+  static boolean returnsAfterLong(Entry policy, List<Mod> mods, long now) {
     return !isOn(policy)
         && writtenAt(policy) > 0
         && mods.stream()

@@ -39,9 +39,8 @@ public final class Policies {
   final long generalMaxIdleSetAt;
   final long shortestIdleMillis;
 
-/** When a policy's idle limit was last turned off, or 0. */
-final long lastIdleEndMillis;
-
+  /** When a policy's idle limit was last turned off, or 0. */
+  final long lastIdleEndMillis;
 
   private final Map<GeneralSetting, List<byte[]>> ofAll = new EnumMap<>(GeneralSetting.class);
 
@@ -78,7 +77,7 @@ final long lastIdleEndMillis;
                 .mapToLong(PolicySetting.MAX_IDLE::in)
                 .reduce(0, PolicySetting.MAX_IDLE::stricterOf);
     lastIdleEndMillis = configuration.stream().mapToLong(IdleLimit::endedAt).max().orElse(0);
-forMembers.addAll(ofMembers.keySet());
+    forMembers.addAll(ofMembers.keySet());
     forMembers.addAll(ofStrays.keySet());
     milder =
         ofMembers.entrySet().stream()
