@@ -33,6 +33,8 @@ Under format 6 an event also has the values that its change only wrote again, an
 
 `recover` makes the same change for swapped values and for an undelete with other values, and orders them with the same search for rings. It keeps its own planner, which also chooses among places and adds entries again.
 
+We had guessed that the code would shrink by 1,500 lines. It grew by about 800. The guesses went, but ends, bars, passwords and the stored forms of names each keep their rules, and the planner and the marks are new.
+
 ## What the check found in the new code
 
 The first version passed, so we widened the check, and it found three mistakes.
