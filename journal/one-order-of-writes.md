@@ -70,8 +70,39 @@ We kept the clock for a wait of under 120 ms, and let such a write count as arri
 
 `./ratchet simulate order` races a few clients on two attributes and a set, under freezes, stalls, crashes, reverts and cuts. It runs the real notices, waves and `Versions`. Its entry is a toy, so `ConditionalEditsTest` and `OvertakenWritesTest` cover the directory's part, with deletes of entries.
 
-SEEDS
+Of 1,200 seeds, with six races each, one failed. That was seed 1887 above. These mutants ran on an earlier mix of races:
+
+| Rule taken out | Seeds that fail, of 30 |
+|---|---|
+| The lift, so that a conditional write keeps its version | 5 |
+| The step, with the least version in its place | 1 |
+| The step, with the clock's version in its place | 26 |
+| A lift needs every site | 1 |
+| A late write yields to a newer one | 13 |
+| A late write takes its date | 14 |
+| A passed write is not called saved | 2 |
+
+No seed caught the wait for a notice's end, the wait of reads, or the rise above a notice, since each needs a write to come to light in a narrow window. So one race in four now aims at that window, and `BrokenOrderRulesTest` has a scripted history for each.
+Judging without the leases fails 1 seed of 100. **No test yet fails if the wave skips the notice at a site's entrance, or if it hands over nothing.** A seed costs about a second of processor time.
 
 ## Cost
 
-COST
+A plain write that races nothing takes no extra trip: 2.15 ms in a simulated site and 51 ms between two, with the check of the leases or without it. Servers now renew their leases while changes flow, even if they have no readers.
+
+On real servers, 0.7.0 and this code ran in turn, three times, on a machine with a load of about 90 on 32 cores. Each cell has the three runs. A client that is not at the owner makes the single requests, and the times are medians.
+
+| | 0.7.0 | Now |
+|---|---|---|
+| One site of three: an increment, ms | 4.3, 12.9, 4.9 | 8.2, 17.3, 9.6 |
+| A plain write, ms | 2.0, 4.1, 2.1 | 2.5, 4.3, 3.1 |
+| 16 clients on one counter, a second | 1,826, 875, 1,611 | 1,076, 507, 687 |
+| Two sites, 48 ms there and back: an increment, ms | 230, none, 234 | 402, 236, 380 |
+| A plain write, ms | 49, none, 50 | 59, 49, 53 |
+| 16 clients on one counter, a second | 81, none, 77 | 42, 44, 41 |
+
+In the run with no figures, the script's last read was three increments short. It had not waited for the other site, and we did not trace that.
+The plain writes' difference is not explained. The builds also differ in other changes, and the new one ran without its start-up caches.
+
+Between sites, the times depend on where a lab's voters fall: 0.7.0 took 308 to 399 ms in three further labs. Within one lab, a notice added 12 to 72 ms to a conditional write, and in the simulator it adds one round trip.
+**The plan had missed that trip.** A site shows any change only once another site has confirmed its own copy, so the wave takes two. Syncing the notice before it leaves gained nothing.
+Waves run one at a time, which is why a busy counter has lost half its rate. Two things could win that back, and neither is built: let waves overlap, or let a site answer once all its lease holders have the notice on disk.
