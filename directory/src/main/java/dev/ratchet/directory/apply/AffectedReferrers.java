@@ -59,7 +59,7 @@ final class AffectedReferrers {
     // No index finds the values that lie below a container and name no entry.
     if (changes.heldNames.size() > EncodedChanges.FEW_DEPARTURES
         || changes.heldNames.stream()
-            .anyMatch(op -> op.event() == Op.HeldName.Event.RENAME_OF_CONTAINER)
+            .anyMatch(op -> op.event() == Op.HeldName.Event.RENAME_OF_CONTAINER || movesValuesBelow(op, store))
         || (!changes.heldNames.isEmpty() && !UpperRdns.complete(published.catalog()))
         || !indexes.stream().allMatch(Index::ready)) {
       return null;
@@ -108,6 +108,20 @@ final class AffectedReferrers {
         Arrays.stream(found.sorted()).filter(id -> changes.row(store, id) != null).toArray();
     // After a crash, a client may have seen a value that this batch writes, but not the move.
     return new Ids().addAll(live).addAll(changes.referrers.toArray()).sorted();
+  }
+
+  /**
+   * The values below a deleted entry show the name that its delete had seen. So a delete that has
+   * raced a rename, or another delete under another name, moves them.
+   */
+  private static boolean movesValuesBelow(Op.HeldName op, CachedStore store) {
+    if (op.event() != Op.HeldName.Event.DELETE) {
+      return false;
+    }
+    return store.row(op.id()) instanceof Row live
+        ? !live.name().equals(op.name())
+        : new FormerNames(store)
+            .of(op.id()).stream().anyMatch(was -> was.byDelete() && !was.name().equals(op.name()));
   }
 
   /**
