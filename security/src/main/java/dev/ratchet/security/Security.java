@@ -43,6 +43,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -76,12 +77,16 @@ public final class Security implements AutoCloseable {
       ReplicaHandle replica,
       SiteHelp site,
       @Nullable Path auditFile) {
+    this(directory, writer, replica, site, auditFile, Route.newPool(), new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("sign-in-timer").daemon().factory()));
+  }
+
+  /** The same with the threads of its {@link #route} and of its timer. */
+  public Security(Directory directory, Writer writer, ReplicaHandle replica, SiteHelp site, @Nullable Path auditFile, ExecutorService routeThreads, ScheduledThreadPoolExecutor timer) {
     InstantSource clock = () -> Instant.ofEpochMilli(replica.timeMillis());
     this.directory = directory;
     this.clock = clock;
-    timer =
-        new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("sign-in-timer").daemon().factory());
+    this.timer = timer;
     this.writer = writer;
     configuration = new Configuration(directory);
     dynamicGroups = new DynamicGroups(directory);
@@ -108,7 +113,7 @@ public final class Security implements AutoCloseable {
     var passwordWrites = new PasswordWrites(directory, configuration, pool, authenticator, clock);
     writes =
         new CheckedWrites(directory, configuration, callers, passwordWrites, writer, audit, clock);
-    route = new Route(directory, configuration, writer, replica, this::write, audit::awaitLines);
+    route = new Route(directory, configuration, writer, replica, this::write, audit::awaitLines, routeThreads);
     directory.published().endMembershipsBy(new EndedMembers(directory.published(), clock));
     Periodic.schedule(
         timer,

@@ -32,6 +32,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -73,9 +74,9 @@ public final class Writer implements AutoCloseable {
   private final Set<Attempt> unchecked = ConcurrentHashMap.newKeySet();
 
   /** Apart, so that a huge write does not hold up those that merely lost a race. */
-  private final ExecutorService bulkThreads = threads("write-bulk-");
+  private final ExecutorService bulkThreads;
 
-  private final ExecutorService retryThreads = threads("write-retry-");
+  private final ExecutorService retryThreads;
   private final AtomicInteger unfinished = new AtomicInteger();
   private long trimAtUsn;
   private long trimAtBytes;
@@ -89,6 +90,13 @@ public final class Writer implements AutoCloseable {
 
   public Writer(
       Directory directory, ReplicaHandle replica, Predicate<AttributeType> secret, Pauses pauses) {
+    this(directory, replica, secret, pauses, Writer::threads);
+  }
+
+  /** {@code pools} makes a pool of threads for a name. */
+  public Writer(Directory directory, ReplicaHandle replica, Predicate<AttributeType> secret, Pauses pauses, Function<String, ExecutorService> pools) {
+    bulkThreads = pools.apply("write-bulk-");
+    retryThreads = pools.apply("write-retry-");
     this.secret = secret;
     this.directory = directory;
     dynamicGroups = new DynamicGroups(directory);

@@ -42,16 +42,7 @@ public final class Route implements AutoCloseable {
   final End end;
 
   /** For what the replica's thread must not do, such as reading entries. */
-  final ExecutorService pool =
-      new ThreadPoolExecutor(
-          THREADS,
-          THREADS,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("write-route-", 0).daemon().factory(),
-          // A write that ends after the run still gets its answer.
-          (task, _) -> task.run());
+  final ExecutorService pool;
 
   private final Configuration configuration;
   private final OwnerWatch watch;
@@ -64,7 +55,8 @@ public final class Route implements AutoCloseable {
       Writer writer,
       ReplicaHandle replica,
       End end,
-      Runnable awaitAudit) {
+      Runnable awaitAudit, ExecutorService pool) {
+    this.pool = pool;
     this.directory = directory;
     this.configuration = configuration;
     this.writer = writer;
@@ -72,6 +64,19 @@ public final class Route implements AutoCloseable {
     this.end = end;
     this.awaitAudit = awaitAudit;
     watch = new OwnerWatch(replica);
+  }
+
+  public static ExecutorService newPool() {
+    return 
+      new ThreadPoolExecutor(
+          THREADS,
+          THREADS,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("write-route-", 0).daemon().factory(),
+          // A write that ends after the run still gets its answer.
+          (task, _) -> task.run());
   }
 
   /**
