@@ -1,5 +1,6 @@
 package dev.ratchet.reference.draw;
 
+import dev.ratchet.reference.model.SignIns;
 import static dev.ratchet.reference.model.Attribute.CN;
 import static dev.ratchet.reference.model.Attribute.COUNTER;
 import static dev.ratchet.reference.model.Attribute.DESCRIPTION;
@@ -53,13 +54,14 @@ final class EditDraw {
               DISABLED,
               START,
               END,
-              Attribute.LOCKED,
+              Attribute.LOCKED, Attribute.SECRET, Attribute.DRIFT,
               Attribute.WARD);
       case UNIT -> List.of(OU, DESCRIPTION, SEE_ALSO);
-      case GROUP -> List.of(CN, MEMBER, MEMBER_END, UNIQUE_MEMBER, MEMBER_UID, SEE_ALSO);
-      case DYNAMIC_GROUP -> List.of(CN, Attribute.URL);
-      case ACCESS_RULE, READ_RULE, POLICY -> List.of(MEMBER, MEMBER_END);
-      case UNIQUE_RULE -> List.of();
+      case GROUP -> List.of(CN, MEMBER, MEMBER_END, UNIQUE_MEMBER, MEMBER_UID, SEE_ALSO, Attribute.OWNER, Attribute.GROUP_TYPE);
+      case DYNAMIC_GROUP -> List.of(Attribute.URL);
+      case ACCESS_RULE, READ_RULE -> List.of(MEMBER, MEMBER_END);
+      case POLICY -> List.of(MEMBER, MEMBER_END, Attribute.MAX_IDLE);
+      case UNIQUE_RULE, CROWD -> List.of();
     };
   }
 
@@ -96,7 +98,7 @@ final class EditDraw {
   }
 
   String condition(Attribute attribute) {
-    return "?" + attribute + "=" + held(attribute);
+    return "?" + attribute + (view.values(entry, attribute).isEmpty() ? "" : "=" + held(attribute));
   }
 
   private String several(Attribute attribute) {
@@ -117,11 +119,15 @@ final class EditDraw {
     return switch (attribute) {
       case UID, CN, OU -> dice.pick(namesOf(attribute));
       case COUNTER -> String.valueOf(dice.below(4));
-      case MANAGER, SEE_ALSO, MEMBER, UNIQUE_MEMBER -> dice.oneIn(4) ? anyName() : anyEntry();
+      case MANAGER, SEE_ALSO, MEMBER, UNIQUE_MEMBER, OWNER -> dice.oneIn(4) ? anyName() : anyEntry();
       case MEMBER_END -> laterHour() + "@" + anyMember();
       case PASSWORD -> "pw" + (1 + dice.below(3));
       case DISABLED -> dice.oneIn(4) ? "FALSE" : "TRUE";
-      case LOCKED -> Attribute.FOR_GOOD;
+      case LOCKED -> dice.pick(List.of("000001010000Z", "0000010100Z"));
+      case SECRET -> dice.pick(List.of("one", "two"));
+      case DRIFT -> dice.pick(List.of("0", "3"));
+      case GROUP_TYPE -> dice.pick(List.of(Attribute.MAILING_LIST, "-2147483646"));
+      case MAX_IDLE -> String.valueOf(3600 * SignIns.MAX_IDLE_HOURS);
       case URL ->
           dice.pick(List.of("base", "u1", "u2", "u3"))
               + dice.pick(List.of("?description=x", "?mail=x", "?manager=p1", "?seeAlso=p2"));

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Drops steps, and words of steps, for as long as a history still fails. Rules stay whole. */
+/** Drops steps, and words of steps, for as long as a history still fails. Rules and crowds stay whole. */
 public final class Shrinker {
   /** A step needs its subject and its name, or its first edit. */
   private static final int LEAST_WORDS = 2;
@@ -41,7 +41,7 @@ public final class Shrinker {
 
   private void dropWords() {
     for (int at = 0; at < steps.size(); at++) {
-      if (steps.get(at).toString().contains(",config")) {
+      if (steps.get(at).toString().matches(".*(,config|add k).*")) {
         continue;
       }
       int first = steps.get(at).verb().equals("modify") ? 1 : LEAST_WORDS;

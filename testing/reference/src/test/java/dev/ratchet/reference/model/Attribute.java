@@ -26,6 +26,12 @@ public enum Attribute {
   START("pwdStartTime", Merging.SINGLE, Syntax.HOUR),
   END("pwdEndTime", Merging.SINGLE, Syntax.HOUR),
   LOCKED("pwdAccountLockedTime", Merging.SINGLE, Syntax.EXACT),
+  SECRET("oathSecret", Merging.SINGLE, Syntax.EXACT),
+  DRIFT("oathTOTPTimeStepDrift", Merging.SINGLE, Syntax.NUMBER),
+  OWNER("owner", Merging.BY_VALUE, Syntax.ENTRY),
+  GROUP_TYPE("groupType", Merging.SINGLE, Syntax.NUMBER),
+  NEEDS_CODE("ratchetNeedsCode", Merging.SINGLE, Syntax.EXACT),
+  MAX_IDLE("ratchetMaxIdle", Merging.SINGLE, Syntax.NUMBER),
   URL("memberURL", Merging.BY_VALUE, Syntax.URL),
   /** A history defines it, and may change its names and its equality rule. */
   WARD("ward", Merging.BY_VALUE, Syntax.EXACT),
@@ -34,8 +40,8 @@ public enum Attribute {
   SCOPE("ratchetScope", Merging.BY_VALUE, Syntax.ENTRY),
   MAX_AGE("pwdMaxAge", Merging.SINGLE, Syntax.NUMBER);
 
-  /** The value of {@link #LOCKED}. */
-  public static final String FOR_GOOD = "000001010000Z";
+  /** The {@link #GROUP_TYPE} of a mailing list. */
+  public static final String MAILING_LIST = "2";
 
   /** The other name that {@link #WARD} may have. */
   public static final String ALIAS = "station";
@@ -86,7 +92,15 @@ public enum Attribute {
 
   /** Equal for all spellings of one value. */
   String key(String value) {
+    if (this == LOCKED) {
+      // Histories lock only for good, which is one time in several spellings.
+      return "for good";
+    }
     return syntax == Syntax.TEXT || syntax == Syntax.ENTRY ? value.toLowerCase(Locale.ROOT) : value;
+  }
+
+  public boolean isSecret() {
+    return this == PASSWORD || this == SECRET || this == DRIFT;
   }
 
   boolean mergesWhole() {

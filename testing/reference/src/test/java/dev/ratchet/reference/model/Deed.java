@@ -7,12 +7,12 @@ import java.util.Set;
 /** A saved request, with what its server showed before and after it. */
 public record Deed(Step step, View before, View after) {
   private static final Set<Attribute> UNLISTED =
-      Set.of(Attribute.PASSWORD, Attribute.MEMBER_END, Attribute.URL, Attribute.WARD);
+      Set.of(Attribute.PASSWORD, Attribute.SECRET, Attribute.DRIFT, Attribute.MEMBER_END, Attribute.URL, Attribute.WARD);
 
   public boolean concerns(String entry) {
     return step.verb().equals("delete")
         ? before.tree.subtree(step.subject()).contains(entry)
-        : step.subject().equals(entry);
+        : step.subject().equals(entry) && !step.verb().equals("bind");
   }
 
   /** Those of its edits whose values the history lists as they were written. */

@@ -36,6 +36,8 @@ final class Editing {
 
   List<String> resolve(Edit edit) {
     Undecided.unless(attribute != Attribute.WARD || view.definesWard());
+    // A group that stores no type shows one all the same.
+    Undecided.unless(attribute != Attribute.GROUP_TYPE || edit.kind() == Edit.Kind.REPLACE);
     List<String> values = edit.values().stream().map(this::resolve).toList();
     Undecided.unless(values.stream().map(this::key).distinct().count() == values.size());
     return values;
@@ -92,7 +94,7 @@ final class Editing {
     }
     for (Value word : words.values()) {
       // A delete keeps the equality rule that its own server had.
-      boolean anyCase = attribute == Attribute.WARD && key("A").equals(key("a"));
+      boolean anyCase = attribute == Attribute.WARD && !view.keepsCase();
       if (anyCase && had(key(word.value())) != Truth.NO && word.how() != How.REPEATED) {
         Undecided.unless(word.how() == How.REMOVED || replaced);
       }
@@ -145,6 +147,7 @@ final class Editing {
     Undecided.unless(attribute != Attribute.MEMBER_END || !has(value));
     Undecided.unless(attribute != Attribute.URL || view.hasSoundUrls(entry));
     Undecided.unless(attribute.merging != Merging.AS_MEMBERS || !replaced);
+    Undecided.unless(!words.containsKey(key(value)) || !view.hasHadEnds(entry));
     Refused.when(has(value) && !permissive, Refused.VALUE_EXISTS);
     String key = key(value);
     Undecided.unless(!has(value) || now.get(key).spellings().equals(List.of(value)));
@@ -194,6 +197,7 @@ final class Editing {
       return value;
     }
     Name name = Name.parse(value);
+    Undecided.unless(!view.tree.isLive(entry) || !view.tree.parent(entry).equals(Handles.CONFIG));
     Undecided.unless(view.tree.isInPlace(name.parent()));
     return view.tree.holder(name).orElse(value);
   }

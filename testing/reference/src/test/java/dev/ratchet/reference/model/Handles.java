@@ -18,6 +18,8 @@ public final class Handles {
     UNIT('u', "organizationalUnit", "extensibleObject"),
     GROUP('g', "groupOfMembers", "extensibleObject"),
     DYNAMIC_GROUP('d', "groupOfURLs"),
+    /** It has many siblings that share its fate. */
+    CROWD('k', "organizationalRole"),
     UNIQUE_RULE('q', "ratchetUniqueRule"),
     ACCESS_RULE('r', "ratchetAccessRule"),
     READ_RULE('h', "ratchetReadRule"),

@@ -40,7 +40,12 @@ final class Meanings {
       return new Meaning(List.of(value), List.of());
     }
     Name name = Name.parse(value);
-    List<Take> ofName = takes.stream().filter(take -> take.name.isSameAs(name)).toList();
+    // Below an entry that is deleted, the value passes to whatever takes that one's name.
+    boolean adrift = !facts.of(name.parent(), Deleted.class).isEmpty();
+    List<Take> ofName =
+        takes.stream()
+            .filter(take -> adrift ? take.name.isSameRdnAs(name) : take.name.isSameAs(name))
+            .toList();
     List<Take> unseen = ofName.stream().filter(take -> !write.saw(take.write)).toList();
     if (unseen.isEmpty()) {
       return new Meaning(List.of(value), List.of());
@@ -50,7 +55,7 @@ final class Meanings {
         ofName.stream()
             .allMatch(other -> other.write.saw(first.write) || first.write.saw(other.write));
     boolean heldSince = first.write.isAfter(write) || isLastWordOn(first);
-    if (undisputed && heldSince) {
+    if (undisputed && heldSince && first.name.isSameAs(name)) {
       return new Meaning(List.of(first.entry), List.of(first.write));
     }
     return new Meaning(

@@ -25,9 +25,10 @@ public final class Model {
           a add u3 ou=east,u1
           a add p1 uid=ann,u1 +userPassword=pw1 +mail=x +description=x|y +shadowMax=1
           a add p2 uid=bob,u1 +userPassword=pw1 +manager=p1 +sshPublicKey=x
-          a add p3 uid=cat,u2 +userPassword=pw2 +displayName=x +seeAlso=uid=dan,u1|p2
-          a add g1 cn=nurses,base +member=p1|p2|uid=dan,u2 +memberUid=x
+          a add p3 uid=cat,u2 +userPassword=pw2 +displayName=x +seeAlso=uid=dan,u1|p2 +oathSecret=one +oathTOTPTimeStepDrift=3
+          a add g1 cn=nurses,base +member=p1|p2|uid=dan,u2 +memberUid=x +owner=p3|uid=ann,u2|uid=bob,u2
           a add g2 cn=staff,u2 +member=g1|p3 +uniqueMember=p1
+          a add d1 cn=by-url,base +memberURL=u3?description=x
           """);
 
   /** All that decides what a server shows. */
@@ -38,6 +39,7 @@ public final class Model {
   private final Map<String, BitSet> known = new HashMap<>();
   private final Map<Position, View> views = new HashMap<>();
   private final Set<String> added = new HashSet<>();
+  private final Set<String> codeUses = new HashSet<>();
   private int hour;
 
   public Model() {
@@ -60,6 +62,10 @@ public final class Model {
     return known.get(server).stream().skip(FOUNDING.size()).mapToObj(deeds::get).toList();
   }
 
+  public boolean hasCrowd() {
+    return added.stream().anyMatch(Handles.Kind.CROWD::has);
+  }
+
   /** The result code that the step must get. If it is empty, the step is to be left out. */
   public OptionalInt take(Step step) {
     try {
@@ -80,8 +86,18 @@ public final class Model {
   private void bind(Step step) {
     View view = view(step.server());
     Undecided.unless(view.tree.isLive(step.subject()));
-    Truth signsIn = new SignIns(view, step.subject()).with(step.words().get(1));
-    Refused.when(!signsIn.holds(), Refused.INVALID_CREDENTIALS);
+    SignIns signIns = new SignIns(view, step.subject());
+    String password = step.words().get(1);
+    if (step.words().size() == 2) {
+      Refused.when(!signIns.with(password).holds(), Refused.INVALID_CREDENTIALS);
+      return;
+    }
+    // A code works once, and the model does not know which step of the hour it is.
+    Undecided.unless(!codeUses.contains(hour + step.subject()));
+    boolean right = new Codes(view, step.subject()).accepts(Integer.parseInt(step.words().get(2)));
+    Refused.when(!right || !signIns.withPasswordAndCode(password).holds(), Refused.INVALID_CREDENTIALS);
+    codeUses.add(hour + step.subject());
+    save(step, Set.of(), List.of());
   }
 
   /** If a request has a fault and lacks a right, either may be named. */
@@ -103,10 +119,15 @@ public final class Model {
     View view = view(step.server());
     Request request =
         step.author().equals(Handles.ADMIN) ? new Request(view, step) : byDelegate(view, step);
+    save(step, request.tested, request.facts);
+    added.add(step.subject());
+  }
+
+  private void save(Step step, Set<Attribute> tested, List<Fact> facts) {
+    View before = view(step.server());
     BitSet seen = position(step.server()).writes;
     known.get(step.server()).set(writes.size());
-    writes.add(new Write(writes.size(), hour, seen, request.tested, request.facts));
-    added.add(step.subject());
-    deeds.add(new Deed(step, view, view(step.server())));
+    writes.add(new Write(writes.size(), hour, seen, tested, facts));
+    deeds.add(new Deed(step, before, view(step.server())));
   }
 }

@@ -40,6 +40,7 @@ final class Request {
       case "undelete" -> undelete();
       case "define" -> facts.add(new Fact.Defined(Handles.SCHEMA, step.says("exact")));
       case "index" -> {}
+      case "churn" -> Undecided.unless(tree.isLive(entry));
       default -> throw new IllegalArgumentException("unknown verb in: " + step);
     }
   }
@@ -59,18 +60,17 @@ final class Request {
     checkCondition();
     Undecided.unless(
         step.edits().stream().noneMatch(edit -> edit.attribute() == Attribute.PASSWORD)
-            || !(view.has(entry, Attribute.LOCKED, Attribute.FOR_GOOD).holds()
+            || !(view.hasAny(entry, Attribute.LOCKED).holds()
                 || step.edits().stream().anyMatch(edit -> edit.attribute() == Attribute.LOCKED)));
-    Editing naming = edit().get(tree.name(entry).attribute());
-    if (naming != null) {
-      Undecided.unless(!tree.isLoser(entry));
-      Refused.when(!naming.has(tree.name(entry).value()), Refused.NAMING_VIOLATION);
-    }
+    Undecided.unless(view.has(entry, Attribute.ROLE, "group-owner") == Truth.NO);
+    edit();
   }
 
   private void checkCondition() {
     for (Edit edit : step.edits()) {
-      if (edit.kind() == Edit.Kind.ASSERT) {
+      if (edit.kind() == Edit.Kind.ASSERT && edit.values().isEmpty()) {
+        Refused.when(view.hasAny(entry, edit.attribute()).holds(), Refused.ASSERTION_FAILED);
+      } else if (edit.kind() == Edit.Kind.ASSERT) {
         String value = edit.values().getFirst();
         Undecided.unless(edit.attribute().syntax != Attribute.Syntax.ENTRY || tree.isLive(value));
         Refused.when(!view.has(entry, edit.attribute(), value).holds(), Refused.ASSERTION_FAILED);
@@ -87,7 +87,7 @@ final class Request {
             .anyMatch(it -> it.kind() == Edit.Kind.ADD && it.attribute() == edit.attribute());
   }
 
-  private Map<Attribute, Editing> edit() {
+  private void edit() {
     Map<Attribute, Editing> editings = new EnumMap<>(Attribute.class);
     for (Edit edit : step.edits()) {
       if (edit.kind() != Edit.Kind.ASSERT) {
@@ -107,12 +107,15 @@ final class Request {
         facts.addAll(editing.facts());
       }
     });
+    if (step.verb().equals("modify") && editings.get(tree.name(entry).attribute()) instanceof Editing naming) {
+      Undecided.unless(!tree.isLoser(entry));
+      Refused.when(!naming.has(tree.name(entry).value()), Refused.NAMING_VIOLATION);
+    }
     editings.forEach((attribute, editing) -> {
       if (isUnique(attribute)) {
         requireUnique(attribute, editing.gained());
       }
     });
-    return editings;
   }
 
   private Editing editingOf(Attribute attribute, Map<Attribute, Editing> editings) {
@@ -122,6 +125,7 @@ final class Request {
   private void rename(Name to) {
     Undecided.unless(tree.isLive(entry) && tree.isLive(to.parent()));
     checkCondition();
+    Undecided.unless(view.all(Handles.Kind.READ_RULE).stream().allMatch(this::hasNoNamesake));
     Refused.when(tree.subtree(entry).contains(to.parent()), Refused.UNWILLING);
     Refused.when(tree.holder(to).filter(it -> !it.equals(entry)).isPresent(), Refused.NAME_TAKEN);
     Name from = tree.name(entry);
@@ -146,6 +150,12 @@ final class Request {
     facts.add(new Named(entry, to));
   }
 
+  /** An entry that has only the name of a rule's scope cannot be renamed. */
+  private boolean hasNoNamesake(String rule) {
+    List<String> scopes = view.sureValues(rule, Attribute.SCOPE);
+    return !scopes.isEmpty() && scopes.stream().allMatch(tree::isInPlace);
+  }
+
   private void delete() {
     Undecided.unless(tree.isLive(entry));
     checkCondition();
@@ -163,7 +173,7 @@ final class Request {
   }
 
   private void undelete() {
-    Undecided.unless(tree.deleted().contains(entry));
+    Undecided.unless(tree.deleted().contains(entry) && !Handles.Kind.CROWD.has(entry));
     Name name = tree.name(entry);
     Undecided.unless(tree.isLive(name.parent()));
     boolean loser = tree.hasLostForGood(entry);

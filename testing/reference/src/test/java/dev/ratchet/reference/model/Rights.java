@@ -80,9 +80,34 @@ public final class Rights {
     if (edit.attribute() == Attribute.PASSWORD) {
       refuseUnless(covers(entry, "help-desk") && !isProtected(entry));
       Undecided.unless(edit.kind() == Edit.Kind.REPLACE);
+    } else if (Attribute.MEMBERS.contains(edit.attribute()) || edit.attribute() == Attribute.MEMBER_END) {
+      refuseUnless(owns(entry) && !isProtected(entry));
+      Undecided.unless(view.all(Kind.POLICY).isEmpty());
     } else {
+      Undecided.unless(edit.attribute() != Attribute.MEMBER_UID);
       refuseUnless(BARS.contains(edit.attribute()) && covers(entry, "personnel"));
       Undecided.unless(!isProtected(entry));
+    }
+  }
+
+  private boolean owns(String group) {
+    if (rules("group-owner").noneMatch(rule -> inScope(rule, group))) {
+      return false;
+    }
+    Undecided.unless(view.values(group, Attribute.OWNER).keySet().stream().noneMatch(Kind.GROUP::has));
+    Truth trusted = view.isTrusted(group, List.of(Attribute.OWNER), account);
+    return view.has(group, Attribute.OWNER, account).and(trusted).holds();
+  }
+
+  /** Whether the account has the right to make a modify, whatever its values. */
+  public Truth allows(Step modify) {
+    try {
+      check(modify);
+      return Truth.YES;
+    } catch (Refused refused) {
+      return Truth.NO;
+    } catch (Undecided undecided) {
+      return Truth.MAYBE;
     }
   }
 

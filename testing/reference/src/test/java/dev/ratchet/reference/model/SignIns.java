@@ -13,11 +13,38 @@ public record SignIns(View view, String account) {
   /** Of every policy that a history adds. */
   public static final int MAX_AGE_HOURS = 2;
 
+  /** The same for an idle limit. */
+  public static final int MAX_IDLE_HOURS = 3;
+
   private static final Set<Attribute> TERMS =
       Set.of(
           Attribute.PASSWORD, Attribute.DISABLED, Attribute.LOCKED, Attribute.START, Attribute.END);
 
   public Truth with(String password) {
+    return withPasswordAndCode(password).and(new Codes(view, account).areNeeded().not());
+  }
+
+  public boolean worksWithEveryPassword() {
+    Set<String> passwords = view.values(account, Attribute.PASSWORD).keySet();
+    return !passwords.isEmpty() && passwords.stream().allMatch(it -> with(it) == Truth.YES);
+  }
+
+  public Truth lacksToken() {
+    return new Codes(view, account).areNeeded().and(view.hasAny(account, Attribute.SECRET).not());
+  }
+
+  /** The model does not follow sign-ins. It knows only that idle time counts from the limit. */
+  private Truth isDormant() {
+    boolean longSet =
+        view.all(Kind.POLICY).stream()
+            .flatMap(policy -> view.factsOf(policy).stream())
+            .filter(it -> it.fact() instanceof Value value && value.attribute() == Attribute.MAX_IDLE)
+            .anyMatch(it -> view.hour - it.write().hour() >= MAX_IDLE_HOURS);
+    return longSet ? view.hasPolicy(account, Attribute.MAX_IDLE).and(Truth.MAYBE) : Truth.NO;
+  }
+
+  /** If the code is right. */
+  Truth withPasswordAndCode(String password) {
     return Truth.of(view.tree.isLive(account))
         .and(view.has(account, Attribute.PASSWORD, password))
         .and(isBarred().not())
@@ -86,6 +113,7 @@ public record SignIns(View view, String account) {
 
   public Truth isBarred() {
     return isShutOut()
+        .or(isDormant())
         .or(anyHour(Attribute.START, view.hour + 1, Integer.MAX_VALUE))
         .or(anyHour(Attribute.END, 0, view.hour));
   }
@@ -94,7 +122,7 @@ public record SignIns(View view, String account) {
   public Truth isShutOut() {
     return Truth.of(view.tree.isLoser(account))
         .or(view.has(account, Attribute.DISABLED, "TRUE"))
-        .or(view.has(account, Attribute.LOCKED, Attribute.FOR_GOOD));
+        .or(view.hasAny(account, Attribute.LOCKED));
   }
 
   /** Whether time alone could ever bar it, or end a password. */
@@ -130,6 +158,6 @@ public record SignIns(View view, String account) {
             .distinct()
             .toList();
     Truth old = byEachWrite.size() == 1 ? byEachWrite.getFirst() : Truth.MAYBE;
-    return hasPolicy().and(old).and(new Rights(view, account).holdsRole().not().or(Truth.MAYBE));
+    return view.hasPolicy(account, Attribute.MAX_AGE).and(old).and(new Rights(view, account).holdsRole().not().or(Truth.MAYBE));
   }
 }

@@ -60,6 +60,14 @@ public final class Tree {
     return facts.entries().stream().filter(entry -> !isLive(entry)).toList();
   }
 
+  /** Whether it, or an entry above it, has had one RDN in two spellings. */
+  boolean mayBeRespelt(String entry) {
+    List<String> rdns = facts.of(entry, Named.class).stream().map(it -> it.fact().name().rdn()).toList();
+    return live.contains(entry)
+        && (rdns.stream().anyMatch(one -> rdns.stream().anyMatch(it -> !it.equals(one) && it.equalsIgnoreCase(one)))
+            || mayBeRespelt(parent(entry)));
+  }
+
   boolean wasDeleted(String entry) {
     return !facts.of(entry, Deleted.class).isEmpty();
   }
@@ -95,7 +103,7 @@ public final class Tree {
           Said<Named> named = facts.of(entry, Named.class).getLast();
           int write =
               facts.of(entry, Undeleted.class).stream()
-                  .filter(it -> it.fact().claims() && it.write().saw(named.write()))
+                  .filter(it -> it.fact().claims())
                   .mapToInt(it -> it.write().number())
                   .reduce(named.write().number(), Math::max);
           return new Claim(named.fact().name(), write);

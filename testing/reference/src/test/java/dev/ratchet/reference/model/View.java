@@ -48,6 +48,17 @@ public final class View {
     return values(entry, attribute).getOrDefault(key(attribute, value), Cell.ABSENT).truth();
   }
 
+  Truth hasAny(String entry, Attribute attribute) {
+    return values(entry, attribute).values().stream().map(Cell::truth).reduce(Truth.NO, Truth::or);
+  }
+
+  /** Whether one of the account's policies has that setting. */
+  Truth hasPolicy(String account, Attribute setting) {
+    return all(Kind.POLICY).stream()
+        .map(policy -> hasAny(policy, setting).and(reaches(policy, account)))
+        .reduce(Truth.NO, Truth::or);
+  }
+
   public List<String> all(Kind kind) {
     return tree.entries().stream().filter(kind::has).toList();
   }
@@ -56,12 +67,14 @@ public final class View {
     return !facts.of(Handles.SCHEMA, Defined.class).isEmpty();
   }
 
+  /** Of {@link Attribute#WARD}. */
+  public boolean keepsCase() {
+    return !definesWard() || facts.of(Handles.SCHEMA, Defined.class).getLast().fact().keepsCase();
+  }
+
   /** Equal for the spellings that this server takes for one value. */
   public String key(Attribute attribute, String value) {
-    boolean ignoresCase =
-        attribute == Attribute.WARD
-            && definesWard()
-            && !facts.of(Handles.SCHEMA, Defined.class).getLast().fact().keepsCase();
+    boolean ignoresCase = attribute == Attribute.WARD && !keepsCase();
     return ignoresCase ? value.toLowerCase(Locale.ROOT) : attribute.key(value);
   }
 
@@ -78,7 +91,7 @@ public final class View {
     return facts.of(entry, Fact.class);
   }
 
-  boolean hasHadEnds(String group) {
+  public boolean hasHadEnds(String group) {
     return !facts.of(group, Fact.End.class).isEmpty();
   }
 
@@ -101,7 +114,13 @@ public final class View {
 
   /** The same by values that give rights: their entries had their names when they were written. */
   public Truth admits(String group, String entry) {
-    return chain(group, entry, (outer, inner) -> holds(outer, inner).and(isTrusted(outer, inner)));
+    return chain(group, entry, (outer, inner) -> holds(outer, inner).and(isTrusted(outer, Attribute.MEMBERS, inner)));
+  }
+
+  /** The same without mailing lists. */
+  public Truth givesToken(String group, String entry) {
+    return chain(group, entry, (outer, inner) ->
+        holds(outer, inner).and(has(outer, Attribute.GROUP_TYPE, Attribute.MAILING_LIST).not()));
   }
 
   private Truth chain(String top, String entry, BiFunction<String, String, Truth> link) {
@@ -119,11 +138,11 @@ public final class View {
     return within.get(top).and(Truth.of(tree.isLive(top)));
   }
 
-  private Truth isTrusted(String group, String member) {
+  Truth isTrusted(String group, List<Attribute> attributes, String member) {
     List<Truth> byEachValue =
         facts.of(group, Value.class).stream()
             .filter(
-                it -> Attribute.MEMBERS.contains(it.fact().attribute()) && it.fact().isPresent())
+                it -> attributes.contains(it.fact().attribute()) && it.fact().isPresent())
             .flatMap(it -> {
               Meanings.Meaning meaning = meanings.of(it.fact().value(), it.write());
               boolean older = meaning.since().stream().anyMatch(take -> take.saw(it.write()));

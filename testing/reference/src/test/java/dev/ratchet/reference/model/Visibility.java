@@ -27,9 +27,10 @@ final class Visibility {
   Truth ofAttribute(String entry, Attribute attribute) {
     if (administrator == Truth.YES) {
       return Truth.YES;
-    } else if (attribute == Attribute.PASSWORD) {
+    } else if (attribute.isSecret()) {
       Truth reads = new Rights(view, account).readsPasswords().and(ofEntry(entry));
-      return administrator.or(reads.and(new SignIns(view, entry).showsHashes()));
+      Truth shown = reads.and(new SignIns(view, entry).showsHashes());
+      return administrator.or(attribute == Attribute.DRIFT ? shown.and(Truth.MAYBE) : shown);
     }
     Truth shown = administrator.or(by(rulesOn(List.of(attribute.ldapName)), entry));
     Truth members = attribute == Attribute.MEMBER_END ? membersOf(entry) : Truth.YES;

@@ -1,5 +1,11 @@
 package dev.ratchet.reference.play;
 
+import dev.ratchet.reference.route.Rescues;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.unboundid.ldap.sdk.unboundidds.OneTimePassword;
+import dev.ratchet.reference.model.Attribute;
+import dev.ratchet.reference.server.Crowds;
+import dev.ratchet.reference.route.Accounts;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPRequest;
@@ -62,6 +68,8 @@ final class Play implements AutoCloseable {
   private final Uuids uuids = new Uuids();
   private final Map<String, Server> servers = new LinkedHashMap<>();
   private final Map<String, Client> admins = new HashMap<>();
+  private final Founding founding;
+  private final Path folder;
   private final Style style;
   private final Map<Model.Position, Set<String>> agreed;
   private final List<Route> routes;
@@ -72,6 +80,8 @@ final class Play implements AutoCloseable {
   /** {@code agreed} has what servers showed before, also in other plays of the history. */
   Play(Founding founding, Path folder, Style style, Map<Model.Position, Set<String>> agreed)
       throws IOException, LDAPException {
+    this.founding = founding;
+    this.folder = folder;
     this.style = style;
     this.agreed = agreed;
     routes =
@@ -81,7 +91,7 @@ final class Play implements AutoCloseable {
             new Feeds(),
             new Exports(folder),
             new Readers(),
-            new Sessions(),
+            new Sessions(), new Accounts(),
             new Histories(folder),
             new ReadOnlyCopy(new Server(founding.copyTo(folder.resolve("copy")), 8)));
     for (String name : Model.SERVERS) {
@@ -100,6 +110,14 @@ final class Play implements AutoCloseable {
     for (; stepsDone < steps.size(); stepsDone++) {
       Step step = steps.get(stepsDone);
       take(step, stepsDone + 1 < steps.size() ? steps.get(stepsDone + 1) : step);
+    }
+    Server last = servers.get("c");
+    last.setClock(now.plus(STEP));
+    Sight end = new Sight("c", last, admins.get("c"), model, uuids, List.of());
+    if (style.number() % 2 == 0) {
+      Rescues.undo(end, folder);
+    } else {
+      Rescues.recover(end, founding, folder);
     }
   }
 
@@ -129,7 +147,9 @@ final class Play implements AutoCloseable {
       }
     }
     if (!held) {
-      servers.values().forEach(each -> each.answerRollCall(servers.values()));
+      if (step.verb().equals("pull")) {
+        Server.answerRollCalls(servers.values());
+      }
       server.finishChores();
       if (style.tend(step, server)) {
         admins.put(step.server(), Client.administrator(server.address())).close();
@@ -154,7 +174,11 @@ final class Play implements AutoCloseable {
     Callable<LDAPResult> send =
         () ->
             switch (step.verb()) {
-              case "bind" -> bind(step, requests);
+              case "bind" -> bind(step, view, requests);
+              case "churn" -> {
+                Crowds.churn(servers.get(step.server()), requests.dn(step.subject()));
+                yield new LDAPResult(0, ResultCode.SUCCESS);
+              }
               case "undelete" -> undelete(step);
               default -> update(step, view, requests.update(step));
             };
@@ -165,6 +189,10 @@ final class Play implements AutoCloseable {
     }
     if (step.verb().equals("add") && expected == 0) {
       learn(step.server(), step.subject(), requests.newDn(step));
+      if (Handles.Kind.CROWD.has(step.subject())) {
+        int count = Integer.parseInt(step.words().getLast());
+        Crowds.addBeside(servers.get(step.server()), requests.newDn(step), count);
+      }
     }
   }
 
@@ -190,21 +218,25 @@ final class Play implements AutoCloseable {
     }
   }
 
-  private LDAPResult bind(Step step, Requests requests) throws LDAPException {
+  private LDAPResult bind(Step step, View view, Requests requests) throws LDAPException {
+    String typed = step.words().get(1);
+    if (step.words().size() > 2) {
+      String secret = view.values(step.subject(), Attribute.SECRET).keySet().stream().findAny().orElse("none");
+      long time = now.plusSeconds(30L * Integer.parseInt(step.words().get(2))).toEpochMilli();
+      typed += OneTimePassword.totp(secret.getBytes(UTF_8), time, 30, 6);
+    }
     try (Client client = new Client(servers.get(step.server()).address())) {
-      return client.send(new SimpleBindRequest(requests.dn(step.subject()), step.words().get(1)));
+      return client.send(new SimpleBindRequest(requests.dn(step.subject()), typed));
     }
   }
 
   private LDAPResult undelete(Step step) {
     Server server = servers.get(step.server());
-    Security security = server.security();
     RecycleBin.Item item = new RecycleBin(server.directory()).withUuid(uuids.of(step.subject()));
     if (item == null) {
       throw new Mismatch("bin", "lacks " + step.subject());
     }
-    ParsedWrite undelete = new ParsedWrite.Undelete(item.dn(), item.id());
-    WriteResult result = security.write(server.administrator(), undelete, WriteOptions.NONE).join();
+    WriteResult result = server.write(new ParsedWrite.Undelete(item.dn(), item.id())).join();
     return new LDAPException(result.code(), result.message()).toLDAPResult();
   }
 
@@ -219,7 +251,7 @@ final class Play implements AutoCloseable {
   private void check(Step step) throws Exception {
     String name = step.server();
     Client admin = admins.get(name);
-    List<Entry> entries = new ArrayList<>(admin.search(Tree.BASE_DN, Client.ANY, "*", "+"));
+    List<Entry> entries = new ArrayList<>(admin.search(Tree.BASE_DN, Crowds.leftOut(model, Client.ANY), "*", "+"));
     entries.addAll(admin.search("cn=config", Client.ANY, "*", "+"));
     Set<String> lines = Sight.without(Sight.LOCAL, uuids.lines(entries));
     Mismatch.requireNone("search", new Expected(model.view(name), Handles.ADMIN).faultsOf(lines));

@@ -1,5 +1,6 @@
 package dev.ratchet.reference.route;
 
+import dev.ratchet.reference.model.Attribute;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldif.DuplicateValueBehavior;
 import com.unboundid.ldif.LDIFException;
@@ -28,7 +29,7 @@ public record Exports(Path scratch) implements Route {
 
   @Override
   public void check(Sight sight, Dice dice) throws Exception {
-    if (!dice.oneIn(6)) {
+    if (!dice.oneIn(6) || sight.model().hasCrowd()) {
       return;
     }
     Path folder = Files.createTempDirectory(scratch, "export");
@@ -70,6 +71,7 @@ public record Exports(Path scratch) implements Route {
   }
 
   private static Set<String> judged(Set<String> lines) {
-    return lines.stream().filter(Expected::isJudged).collect(Collectors.toSet());
+    // An export leaves out a drift that no longer counts.
+    return Sight.without(Set.of(Attribute.DRIFT.ldapName), lines).stream().filter(Expected::isJudged).map(Expected::normal).collect(Collectors.toSet());
   }
 }

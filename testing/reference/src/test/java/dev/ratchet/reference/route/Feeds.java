@@ -1,5 +1,7 @@
 package dev.ratchet.reference.route;
 
+import java.util.stream.Stream;
+import dev.ratchet.reference.model.Attribute;
 import com.unboundid.asn1.ASN1OctetString;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
@@ -35,11 +37,14 @@ import java.util.UUID;
 public final class Feeds implements Route {
   /** They change with other entries, or differ from server to server. */
   static final Set<String> UNTRACKED =
-      Set.of("memberOf", "hasSubordinates", "uSNChanged", "modifyTimestamp", "whenChanged");
+      Set.of("memberOf", "hasSubordinates", "uSNChanged", "modifyTimestamp", "whenChanged", "ratchetLastSignIn");
 
   private static final String[] ATTRIBUTES = {
     "*", "entryUUID", "ratchetMemberEnd", "nsAccountLock", "pwdEndTime", "pwdStartTime"
   };
+
+  private static final List<String> SECRETS =
+      Stream.of(Attribute.values()).filter(Attribute::isSecret).map(it -> it.ldapName).toList();
 
   private static final List<String> FILTERS =
       List.of(
@@ -55,7 +60,7 @@ public final class Feeds implements Route {
   }
 
   void check(Sight sight, Dice dice, boolean delegate) throws LDAPException {
-    Filter filter = dice.oneIn(2) ? Client.ANY : Filter.create(dice.pick(FILTERS));
+    Filter filter = sight.narrow(dice.oneIn(2) ? Client.ANY : Filter.create(dice.pick(FILTERS)));
     boolean roams = dice.oneIn(3);
     Copy copy = copies.computeIfAbsent((roams ? "" : sight.name()) + filter, _ -> new Copy());
     LDAPResult result = copy.refresh(sight.client(), filter);
@@ -74,7 +79,7 @@ public final class Feeds implements Route {
   private static Set<String> judged(Sight sight, Set<String> lines, boolean delegate) {
     lines.removeIf(line ->
         delegate
-            && Expected.attributeOf(line).equals("userPassword")
+            && SECRETS.contains(Expected.attributeOf(line))
             && Handles.isNumbered(Expected.entryOf(line))
             && new SignIns(sight.view(), Expected.entryOf(line)).dependsOnTime());
     return lines;

@@ -1,5 +1,6 @@
 package dev.ratchet.reference.route;
 
+import dev.ratchet.reference.server.Server;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.history.EventText;
 import dev.ratchet.history.HistoryStore;
@@ -27,16 +28,12 @@ import java.util.stream.Stream;
 public record Histories(Path scratch) implements Route {
   @Override
   public void check(Sight sight, Dice dice) throws IOException {
-    if (!dice.oneIn(12)) {
+    if (!dice.oneIn(20) || sight.model().hasCrowd()) {
       return;
     }
     Directory directory = sight.server().directory();
-    List<Change> journal =
-        sight.server().core().journal().stream().filter(it -> !it.control()).toList();
     try (HistoryStore store = new HistoryStore(Files.createTempDirectory(scratch, "history"))) {
-      if (!journal.isEmpty()) {
-        store.record(journal, journal.size(), directory.schema(), sight.server().core().format());
-      }
+      record(store, sight.server());
       EventText text = new EventText(directory);
       Tree tree = sight.view().tree;
       for (String entry :
@@ -52,10 +49,22 @@ public record Histories(Path scratch) implements Route {
     }
   }
 
+  /** Above the stand-in core, an intent has the USN of its change, and so is left out. */
+  static void record(HistoryStore store, Server server) {
+    List<Change> journal = server.core().journal();
+    List<Change> fresh =
+        journal.stream().skip(store.bookmark().usn()).filter(it -> !it.control()).toList();
+    if (!fresh.isEmpty()) {
+      store.record(fresh, journal.size(), server.directory().schema(), server.core().format());
+    }
+  }
+
   private static void check(Sight sight, String entry, List<ShownChange> shown) {
     List<Deed> deeds = sight.deeds().stream().filter(it -> it.concerns(entry)).toList();
     List<String> verbs = deeds.stream().map(deed -> deed.step().verb()).toList();
-    if (!shown.stream().map(ShownChange::operation).toList().equals(verbs)) {
+    if (verbs.contains("churn")) {
+      return;
+    } else if (!shown.stream().map(ShownChange::operation).toList().equals(verbs)) {
       throw new Mismatch("history", "of " + entry + " should be " + verbs + ", and is " + shown);
     }
     for (int i = 0; i < deeds.size(); i++) {

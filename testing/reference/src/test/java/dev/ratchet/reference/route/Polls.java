@@ -1,5 +1,6 @@
 package dev.ratchet.reference.route;
 
+import dev.ratchet.reference.model.View;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -14,9 +15,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** A poll by number or by time must find each entry that shows otherwise than at the last one. */
+/** A poll by number or by time must find each entry that shows otherwise than at the last one. A new equality rule changes no entry, though it may join two values. */
 public final class Polls implements Route {
-  private record Visit(long usn, Instant time, Map<String, Set<String>> entries) {}
+  private record Visit(long usn, Instant time, View view, Map<String, Set<String>> entries) {}
 
   private final Map<String, Visit> visits = new HashMap<>();
 
@@ -29,8 +30,8 @@ public final class Polls implements Route {
       entries.put(sight.uuids().handle(entry), Sight.without(Feeds.UNTRACKED, lines));
     }
     Instant now = Instant.ofEpochMilli(sight.server().core().timeMillis());
-    Visit visit = new Visit(root.getAttributeValueAsLong("highestCommittedUSN"), now, entries);
-    if (visits.put(sight.name(), visit) instanceof Visit last) {
+    Visit visit = new Visit(root.getAttributeValueAsLong("highestCommittedUSN"), now, sight.view(), entries);
+    if (visits.put(sight.name(), visit) instanceof Visit last && last.view.keepsCase() == visit.view.keepsCase()) {
       poll(sight, last, visit, "uSNChanged", String.valueOf(last.usn + 1));
       poll(sight, last, visit, "modifyTimestamp", Texts.time(last.time));
     }
@@ -38,7 +39,7 @@ public final class Polls implements Route {
 
   private static void poll(Sight sight, Visit last, Visit now, String attribute, String from)
       throws LDAPException {
-    Filter filter = Filter.createGreaterOrEqualFilter(attribute, from);
+    Filter filter = sight.narrow(Filter.createGreaterOrEqualFilter(attribute, from));
     Set<String> found =
         sight.client().search(Tree.BASE_DN, filter, "entryUUID").stream()
             .map(sight.uuids()::handle)

@@ -1,5 +1,9 @@
 package dev.ratchet.reference.route;
 
+import dev.ratchet.reference.model.Step;
+import dev.ratchet.reference.server.Requests;
+import com.unboundid.ldap.sdk.LDAPResult;
+import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.reference.draw.Dice;
@@ -36,7 +40,7 @@ public final class Readers implements Route {
     }
     String reader = dice.pick(people);
     try (Client client = Client.as(reader, view, sight.uuids(), sight.server())) {
-      List<Entry> entries = List.copyOf(client.search(Tree.BASE_DN, Client.ANY, "*", "+"));
+      List<Entry> entries = List.copyOf(client.search(Tree.BASE_DN, sight.narrow(Client.ANY), "*", "+"));
       List<String> faults = new Expected(view, reader).faultsOf(sight.uuids().lines(entries));
       Mismatch.requireNone(
           "reader " + reader, faults.stream().filter(fault -> !isOfConfig(view, fault)).toList());
@@ -44,8 +48,23 @@ public final class Readers implements Route {
           new Sight(sight.name(), sight.server(), client, sight.model(), sight.uuids(), entries);
       filters.learn(sight.inBase());
       filters.check(own, dice);
+      if (!view.all(Kind.ACCESS_RULE).isEmpty()) {
+        view.all(Kind.GROUP).forEach(group -> probe(own, reader, group + " -member=base"));
+        probe(own, reader, dice.pick(view.all(Kind.PERSON)) + " -description=none");
+      }
       boolean delegate = new Rights(view, reader).isAdministrator() == Truth.NO;
       feeds.computeIfAbsent(reader, _ -> new Feeds()).check(own, dice, delegate);
+    }
+  }
+
+  /** Deletes a value that is not there, and so learns of a right without changing anything. */
+  private static void probe(Sight own, String account, String words) {
+    Step step = Step.parse("%s/%s modify %s".formatted(own.name(), account, words));
+    Truth allowed = new Rights(own.view(), account).allows(step);
+    LDAPResult result = own.client().send(new Requests(own.view().tree, own.uuids()).update(step));
+    boolean refused = result.getResultCode().equals(ResultCode.INSUFFICIENT_ACCESS_RIGHTS);
+    if (allowed == (refused ? Truth.YES : Truth.NO)) {
+      throw new Mismatch("rights", step + " got " + result);
     }
   }
 

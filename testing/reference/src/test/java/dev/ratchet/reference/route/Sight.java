@@ -1,5 +1,7 @@
 package dev.ratchet.reference.route;
 
+import com.unboundid.ldap.sdk.Filter;
+import dev.ratchet.reference.server.Crowds;
 import com.unboundid.ldap.sdk.Entry;
 import dev.ratchet.reference.model.Deed;
 import dev.ratchet.reference.model.Expected;
@@ -24,11 +26,15 @@ import java.util.stream.Collectors;
  */
 public record Sight(
     String name, Server server, Client client, Model model, Uuids uuids, List<Entry> entries) {
-  /** They differ from server to server. */
-  public static final Set<String> LOCAL = Set.of("uSNChanged", "modifyTimestamp", "whenChanged");
+  /** They differ from server to server, or change with sign-ins. */
+  public static final Set<String> LOCAL = Set.of("uSNChanged", "modifyTimestamp", "whenChanged", "ratchetLastSignIn", "ratchetCodeUse");
 
   View view() {
     return model.view(name);
+  }
+
+  Filter narrow(Filter filter) {
+    return Crowds.leftOut(model, filter);
   }
 
   List<Deed> deeds() {

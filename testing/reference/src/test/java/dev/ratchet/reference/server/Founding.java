@@ -19,6 +19,10 @@ import java.util.stream.Stream;
 public final class Founding {
   static final String ADMIN_PASSWORD = "the administrator's";
 
+  static final String DRIFT_TYPE =
+      "( 1.3.6.1.4.1.32473.2 NAME 'oathTOTPTimeStepDrift' EQUALITY integerMatch"
+          + " SYNTAX 1.3.6.1.4.1.1466.115.121.1.27 SINGLE-VALUE )";
+
   private final Path store;
 
   public Founding(Path folder) throws IOException {
@@ -26,7 +30,7 @@ public final class Founding {
     String ldif =
         Model.FOUNDING.stream()
             .map(step -> requests.entry(step).toLDIFString())
-            .collect(Collectors.joining("\n"));
+            .collect(Collectors.joining("\n", "dn: cn=schema\nattributeTypes: " + DRIFT_TYPE + "\n\n", ""));
     store = folder.resolve("founding");
     importInto(store, Files.writeString(folder.resolve("founding.ldif"), ldif));
   }

@@ -58,7 +58,7 @@ public record Requests(Tree tree, Uuids uuids) {
     List<Filter> terms =
         step.edits().stream()
             .filter(edit -> edit.kind() == Edit.Kind.ASSERT)
-            .map(edit -> Filter.createEqualityFilter(edit.attribute().ldapName, texts(edit)[0]))
+            .map(edit -> term(edit))
             .toList();
     if (!terms.isEmpty()) {
       request.addControl(new AssertionRequestControl(Filter.createANDFilter(terms)));
@@ -66,10 +66,18 @@ public record Requests(Tree tree, Uuids uuids) {
     return request;
   }
 
+  private Filter term(Edit condition) {
+    String name = condition.attribute().ldapName;
+    return condition.values().isEmpty()
+        ? Filter.createNOTFilter(Filter.createPresenceFilter(name))
+        : Filter.createEqualityFilter(name, texts(condition)[0]);
+  }
+
   private static Modification definition(Step step) {
     return new Modification(
         ModificationType.REPLACE,
         "attributeTypes",
+        Founding.DRIFT_TYPE,
         "( 1.3.6.1.4.1.32473.1 NAME ( '%s' ) SUP name %s)"
             .formatted(
                 step.subject().replace("|", "' '"),

@@ -1,5 +1,11 @@
 package dev.ratchet.reference.server;
 
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.WriteOptions;
+import dev.ratchet.write.request.WriteResult;
+import dev.ratchet.directory.recycle.RecycleBin;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
@@ -53,6 +59,7 @@ public final class Server implements AutoCloseable {
   private Sequencer core;
   private Writer writer;
   private Security security;
+  private Caller administrator;
   private MemberExpiry expiry;
 
   public Server(Path store, int number) throws IOException {
@@ -73,6 +80,8 @@ public final class Server implements AutoCloseable {
     core.feed(writer);
     security = new Security(directory, writer, core, SiteHelp.NONE, null);
     expiry = new MemberExpiry(directory, writer, core);
+    byte[] password = Founding.ADMIN_PASSWORD.getBytes(UTF_8);
+    administrator = security.bind("cn=admin," + Tree.BASE_DN, password, "127.0.0.1").join().caller();
     ldap.open(directory, security, core);
   }
 
@@ -88,9 +97,9 @@ public final class Server implements AutoCloseable {
     return security;
   }
 
-  public Caller administrator() {
-    byte[] password = Founding.ADMIN_PASSWORD.getBytes(UTF_8);
-    return security.bind("cn=admin," + Tree.BASE_DN, password, "127.0.0.1").join().caller();
+  /** As the administrator. */
+  public CompletableFuture<WriteResult> write(ParsedWrite update) {
+    return security.write(administrator, update, WriteOptions.NONE);
   }
 
   public InetSocketAddress address() {
@@ -133,17 +142,24 @@ public final class Server implements AutoCloseable {
     // A new one does not put off the groups that it has looked at lately.
     new MemberExpiry(directory, writer, core).run();
     expiry.run();
+    long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    while (new RecycleBin(directory).isFilling()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new Mismatch("tree delete", "its entries are never cleared away");
+      }
+      LockSupport.parkNanos(1_000_000);
+    }
   }
 
   /** A roll call is answered once all servers hold the same changes. */
-  public void answerRollCall(Collection<Server> all) {
-    CompletableFuture<Boolean> asked = core.rollCall;
-    core.rollCall = new CompletableFuture<>();
-    if (all.stream().map(Server::stamps).distinct().count() == 1) {
-      asked.complete(true);
-    } else {
-      var _ = core.rollCall.thenAccept(asked::complete);
-    }
+  public static void answerRollCalls(Collection<Server> all) {
+    CompletableFuture<Boolean> next = new CompletableFuture<>();
+    List<CompletableFuture<Boolean>> asked = all.stream().map(it -> it.core.rollCall).toList();
+    all.forEach(server -> server.core.rollCall = next);
+    boolean equal = all.stream().map(Server::stamps).distinct().count() == 1;
+    var _ =
+        (equal ? CompletableFuture.completedFuture(true) : next)
+            .thenAccept(answer -> asked.forEach(call -> call.complete(answer)));
   }
 
   private Set<Stamp> stamps() {

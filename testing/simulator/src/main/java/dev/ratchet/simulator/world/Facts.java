@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Facts {
   private final List<Fact> facts = new ArrayList<>();
   private final Map<Position, Fact> byName = new HashMap<>();
+  private boolean realPayloads;
 
   public int size() {
     return facts.size();
@@ -51,11 +52,21 @@ public final class Facts {
     int from = (int) Math.max(0, change.previousUsn() - 1);
     IndexRanges causes =
         new IndexRanges(atOrigin ? journal.subList(from, journal.size()) : List.of());
-    SimEdit edit = change.control() ? null : SimEdit.decode(change.payload());
+    SimEdit edit = change.control() ? null : editOf(change);
     Fact fact = new Fact(facts.size(), change, causes, edit);
     facts.add(fact);
     byName.putIfAbsent(new Position(change.origin(), change.originUsn()), fact);
     return fact;
+  }
+
+  void holdRealPayloads() {
+    realPayloads = true;
+  }
+
+  private SimEdit editOf(Change change) {
+    return realPayloads
+        ? new SimEdit(facts.size(), SimEdit.Kind.MODIFY, 0)
+        : SimEdit.decode(change.payload());
   }
 
   private static boolean sameContent(Change a, Change b) {

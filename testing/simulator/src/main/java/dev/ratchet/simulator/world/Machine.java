@@ -421,6 +421,13 @@ public final class Machine {
     }
   }
 
+  /** Has its process take a step, and so gives its {@link Guest} a turn. */
+  public void wake() {
+    if (process != null) {
+      process.runStep();
+    }
+  }
+
   /** Hands over as the owner, as a server does at a drain, until its next start. */
   public void retire() {
     if (process != null) {

@@ -27,6 +27,7 @@ final class ReplicaProcess implements Host {
   private static final long TURN_MICROS_A_LINK = 20;
 
   final Machine machine;
+  final @Nullable Guest guest;
   final SimDisk disk;
   final SimStore store;
   final Sockets sockets = new Sockets(this);
@@ -77,6 +78,7 @@ final class ReplicaProcess implements Host {
     this.scheduler = world.scheduler;
     this.settings = settings;
     this.step = present(List.of());
+    this.guest = world.guestFor(machine);
     this.disk = new SimDisk(image, this);
     this.store = new SimStore(image, this);
   }
@@ -175,6 +177,9 @@ final class ReplicaProcess implements Host {
 
   /** Ends the process at once. Its peers hear of it only if its kernel lives on. */
   void kill(boolean closesSockets) {
+    if (guest != null && !ended) {
+      guest.end();
+    }
     ended = true;
     serving = false;
     sockets.abandon(closesSockets);
@@ -308,7 +313,9 @@ final class ReplicaProcess implements Host {
   @Override
   public void serve() {
     serving = true;
-    if (replica instanceof Replica core) {
+    if (guest != null) {
+      guest.serve();
+    } else if (replica instanceof Replica core) {
       core.owner().serve(incoming -> Operation.carryOut(incoming, this, core));
     }
   }
@@ -388,9 +395,15 @@ final class ReplicaProcess implements Host {
       if (replica == null) {
         bootToken = next.token();
         replica = new Replica(settings, new Ports(this, disk, store, sockets));
+        if (guest != null) {
+          guest.begin(replica);
+        }
       }
       for (int i = 0; i < next.inputs().size() && !ended; i++) {
         deliver(replica, next.inputs().get(i));
+      }
+      if (guest != null && !ended) {
+        guest.turn();
       }
       return ended ? 0 : replica.flush();
     } catch (SimDisk.Full e) {

@@ -64,13 +64,18 @@ final class SimStore implements Store {
       Violation.unless(usn == tailUntilUsn + 1, "write checks hear of every change, in order");
     }
     tailUntilUsn = usn;
-    if (SimValues.of(change) != null) {
+    if (process.guest != null) {
+      process.guest.journaled(usn, change);
+    } else if (SimValues.of(change) != null) {
       tailWithValues.add(change);
     }
   }
 
   @Override
   public List<Cell> cellsOf(Change change, LongPredicate entries) {
+    if (process.guest != null) {
+      return process.guest.cellsOf(change, entries);
+    }
     return SimValues.of(change) instanceof SimValues values
         ? values.edits().stream()
             .filter(edit -> edit.step() == null && entries.test(edit.cell().entry()))
@@ -103,6 +108,9 @@ final class SimStore implements Store {
   public void journaledInBulk(long lastUsn) {
     tailFromUsn = tailUntilUsn == 0 ? appliedUsn + 1 : tailFromUsn;
     tailUntilUsn = lastUsn;
+    if (process.guest != null) {
+      process.guest.journaledInBulk(lastUsn);
+    }
   }
 
   @Override
@@ -220,6 +228,10 @@ final class SimStore implements Store {
   }
 
   private void advanceTo(long usn) {
+    if (process.guest != null && appliedUsn < usn) {
+      process.guest.apply(
+          image.facts.subList((int) appliedUsn, (int) usn).stream().map(Fact::change).toList());
+    }
     while (appliedUsn < usn) {
       Fact fact = image.facts.get((int) appliedUsn++);
       entries.set(fact.index(), fact.edit() != null);

@@ -1,5 +1,6 @@
 package dev.ratchet.simulator.world;
 
+import java.util.function.Function;
 import dev.ratchet.replication.record.LayerRef;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ public final class World {
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Machine> byAddress = new HashMap<>();
   private @Nullable Consumer<String> trace;
+  private @Nullable Function<Machine, Guest> guests;
   private boolean tracesMessages;
   private @Nullable Machine lastBusy;
   private boolean large;
@@ -49,6 +51,16 @@ public final class World {
    */
   public void makeLarge() {
     large = true;
+  }
+
+  /** Gives a guest to each process that starts from now on. */
+  public void host(Function<Machine, Guest> newGuest) {
+    guests = newGuest;
+    facts.holdRealPayloads();
+  }
+
+  @Nullable Guest guestFor(Machine machine) {
+    return guests == null ? null : guests.apply(machine);
   }
 
   boolean isLarge() {
