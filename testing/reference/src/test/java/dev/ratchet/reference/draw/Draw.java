@@ -1,5 +1,6 @@
 package dev.ratchet.reference.draw;
 
+import dev.ratchet.reference.model.Name;
 import dev.ratchet.reference.model.Attribute;
 import dev.ratchet.reference.model.Handles;
 import dev.ratchet.reference.model.Handles.Kind;
@@ -20,6 +21,9 @@ public final class Draw {
   private static final String OWNER = "a";
 
   private static final List<Kind> ORDINARY = List.of(Kind.PERSON, Kind.UNIT, Kind.GROUP);
+
+  private static final List<Attribute> NAMING =
+      List.of(Attribute.MEMBER, Attribute.OWNER, Attribute.MANAGER, Attribute.SEE_ALSO);
 
   private final Dice dice;
   private final Model model = new Model();
@@ -90,6 +94,10 @@ public final class Draw {
     if (code == 0 || (code > 0 && (step.verb().equals("bind") || dice.oneIn(4)))) {
       steps.add(step);
     }
+    if (code == 0 && step.verb().equals("bind") && step.words().size() > 2) {
+      // The model allows an account one code an hour.
+      take(step.server() + " wait");
+    }
   }
 
   private String request(String verb, String server) {
@@ -136,11 +144,10 @@ public final class Draw {
     String entry = kind.letter + String.valueOf(++handles);
     EditDraw draw = new EditDraw(dice, view, entry);
     recent.add(entry);
-    return "add %s %s,%s %s"
+    return "add %s %s %s"
         .formatted(
             entry,
-            rdn(kind),
-            parent,
+            newName(kind, rdn(kind) + "," + parent),
             chosen(kind).stream()
                 .filter(it -> it != naming(kind) && it != Attribute.MEMBER_END && dice.oneIn(2))
                 .map(draw::first)
@@ -161,7 +168,7 @@ public final class Draw {
       words.add(draw.edit(edited, conditional));
     } while (dice.oneIn(4));
     Attribute read = dice.oneIn(3) ? dice.pick(chosen) : edited;
-    if (conditional && dice.oneIn(3) && read != Attribute.MEMBER_END && read != Attribute.URL) {
+    if (conditional && dice.oneIn(2) && read != Attribute.MEMBER_END && read != Attribute.URL) {
       words.add(draw.condition(read));
     }
     if (dice.oneIn(5)) {
@@ -190,12 +197,10 @@ public final class Draw {
 
   private String rename(String entry) {
     int change = view.tree.isLive(entry) ? dice.below(3) : 0;
-    return "rename %s %s,%s%s"
-        .formatted(
-            entry,
-            change == 1 ? view.tree.name(entry).rdn() : rdn(Kind.of(entry)),
-            change == 2 ? view.tree.name(entry).parent() : parent(),
-            dice.oneIn(3) ? " keep" : "");
+    String rdn = change == 1 ? view.tree.name(entry).rdn() : rdn(Kind.of(entry));
+    String parent = change == 2 ? view.tree.name(entry).parent() : parent();
+    return "rename %s %s%s"
+        .formatted(entry, newName(Kind.of(entry), rdn + "," + parent), dice.oneIn(3) ? " keep" : "");
   }
 
   private String rdn(Kind kind) {
@@ -221,11 +226,29 @@ public final class Draw {
   private String entry(Predicate<String> wanted) {
     List<String> entries = entries(wanted);
     String lately = recent.get(recent.size() - 1 - dice.below(2));
+    List<String> kin = entries.stream().filter(it -> isKin(it, lately)).toList();
     if (entries.isEmpty() || (entries.contains(lately) && dice.oneIn(2))) {
       return entries.isEmpty() ? "p0" : lately;
     }
-    recent.add(dice.pick(entries));
+    recent.add(dice.pick(kin.isEmpty() || dice.oneIn(2) ? entries : kin));
     return recent.getLast();
+  }
+
+  /** Whether one lies below the other on some server. */
+  private boolean isKin(String one, String other) {
+    return servers.stream()
+        .map(server -> model.view(server).tree)
+        .anyMatch(tree -> tree.subtree(one).contains(other) || tree.subtree(other).contains(one));
+  }
+
+  /** Half of the time, one that a value waits for. */
+  private String newName(Kind kind, String other) {
+    List<String> awaited =
+        view.tree.entries().stream()
+            .flatMap(entry -> NAMING.stream().flatMap(it -> view.values(entry, it).keySet().stream()))
+            .filter(Name::isOne)
+            .toList();
+    return kind == Kind.PERSON && !awaited.isEmpty() && dice.oneIn(2) ? dice.pick(awaited) : other;
   }
 
   /** With no choice, it gives what no entry has. The model leaves such a step out. */

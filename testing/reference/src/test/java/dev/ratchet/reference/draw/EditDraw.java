@@ -129,8 +129,7 @@ final class EditDraw {
       case GROUP_TYPE -> dice.pick(List.of(Attribute.MAILING_LIST, "-2147483646"));
       case MAX_IDLE -> String.valueOf(3600 * SignIns.MAX_IDLE_HOURS);
       case URL ->
-          dice.pick(List.of("base", "u1", "u2", "u3"))
-              + dice.pick(List.of("?description=x", "?mail=x", "?manager=p1", "?seeAlso=p2"));
+          dice.pick(List.of("u3?description=x", "u1?description=x", "base?manager=p1"));
       case START, END -> String.valueOf(view.hour + dice.below(3));
       default -> dice.pick(List.of("x", "y", "z", "X"));
     };

@@ -18,11 +18,11 @@ enum Theme {
       "modify modify bind",
       "userPassword nsAccountLock pwdAccountLockedTime pwdStartTime pwdEndTime"),
   CODES(
-      "modify modify code code wait",
+      "modify code",
       "oathSecret oathTOTPTimeStepDrift",
       "y +member=g2 +ratchetNeedsCode=TRUE"),
   POLICIES(
-      "modify modify-rule bind wait",
+      "modify modify modify-rule modify-rule bind wait",
       "userPassword member ratchetMaxIdle",
       "y MEMBER +pwdMaxAge=" + 3600 * SignIns.MAX_AGE_HOURS),
   ROLES(

@@ -148,7 +148,7 @@ public final class Tree {
   }
 
   /** The entry and all that is shown below it. */
-  List<String> subtree(String entry) {
+  public List<String> subtree(String entry) {
     return Stream.concat(
             Stream.of(entry), children(entry).stream().flatMap(child -> subtree(child).stream()))
         .toList();
