@@ -92,8 +92,8 @@ public final class ChangedEntries {
   private boolean unknown;
 
   /**
-   * A URL keeps the last name of a deleted entry, which the copy may never have had. Nothing says
-   * which URLs named that entry, so all {@link #dynamicGroups} are listed.
+   * A URL keeps the last name of a deleted entry, which the copy may never have had, and it follows
+   * an entry that wins or loses a conflict. Nothing says which URLs named those, so all {@link #dynamicGroups} are listed.
    */
   private boolean urlsInDoubt;
 
@@ -118,6 +118,7 @@ public final class ChangedEntries {
                 new Filter.Or(List.of(changed, DynamicGroup.any(directory.schema()))),
                 (entry, _) -> changed.matches(entry) || urlMovedSince(entry));
     unknown = content.dependencies.onChildren() && !baseline.displaced().isEmpty();
+    urlsInDoubt = !baseline.displaced().isEmpty();
     checkRules();
     for (UUID uuid : baseline.displaced()) {
       if (directory.get(uuid) instanceof Entry entry) {
