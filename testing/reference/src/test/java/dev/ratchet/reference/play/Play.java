@@ -75,6 +75,7 @@ final class Play implements AutoCloseable {
   private final List<Route> routes;
   private Instant now = Texts.START;
   private boolean held;
+  private boolean churned;
   private int stepsDone;
 
   /** {@code agreed} has what servers showed before, also in other plays of the history. */
@@ -151,6 +152,11 @@ final class Play implements AutoCloseable {
         Server.answerRollCalls(servers.values());
       }
       server.finishChores();
+      churned |= step.verb().equals("churn");
+      if (churned && Set.of("churn", "pull").contains(step.verb())) {
+        // Until they are folded, each read would go over all the removals.
+        server.directory().tidy();
+      }
       if (style.tend(step, server)) {
         admins.put(step.server(), Client.administrator(server.address())).close();
       }

@@ -58,7 +58,8 @@ public final class Rescues {
     // It takes back only an end that has yet to come.
     boolean mayHaveEnded =
         sight.view().hour > 0 && start().tree.entries().stream().anyMatch(sight.view()::hasHadEnds);
-    if (sight.model().hasCrowd() || mayHaveEnded
+    // The model does not say what becomes of values whose definition the undo takes back.
+    if (sight.model().hasCrowd() || mayHaveEnded || sight.view().definesWard()
         || !sight.deeds().stream().allMatch(it -> it.step().author().equals(Handles.ADMIN))) {
       return;
     }
