@@ -77,12 +77,26 @@ public final class Security implements AutoCloseable {
       ReplicaHandle replica,
       SiteHelp site,
       @Nullable Path auditFile) {
-    this(directory, writer, replica, site, auditFile, Route.newPool(), new ScheduledThreadPoolExecutor(
+    this(
+        directory,
+        writer,
+        replica,
+        site,
+        auditFile,
+        Route.newPool(),
+        new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("sign-in-timer").daemon().factory()));
   }
 
   /** The same with the threads of its {@link #route} and of its timer. */
-  public Security(Directory directory, Writer writer, ReplicaHandle replica, SiteHelp site, @Nullable Path auditFile, ExecutorService routeThreads, ScheduledThreadPoolExecutor timer) {
+  public Security(
+      Directory directory,
+      Writer writer,
+      ReplicaHandle replica,
+      SiteHelp site,
+      @Nullable Path auditFile,
+      ExecutorService routeThreads,
+      ScheduledThreadPoolExecutor timer) {
     InstantSource clock = () -> Instant.ofEpochMilli(replica.timeMillis());
     this.directory = directory;
     this.clock = clock;
@@ -113,7 +127,15 @@ public final class Security implements AutoCloseable {
     var passwordWrites = new PasswordWrites(directory, configuration, pool, authenticator, clock);
     writes =
         new CheckedWrites(directory, configuration, callers, passwordWrites, writer, audit, clock);
-    route = new Route(directory, configuration, writer, replica, this::write, audit::awaitLines, routeThreads);
+    route =
+        new Route(
+            directory,
+            configuration,
+            writer,
+            replica,
+            this::write,
+            audit::awaitLines,
+            routeThreads);
     directory.published().endMembershipsBy(new EndedMembers(directory.published(), clock));
     Periodic.schedule(
         timer,

@@ -94,7 +94,12 @@ public final class Writer implements AutoCloseable {
   }
 
   /** {@code pools} makes a pool of threads for a name. */
-  public Writer(Directory directory, ReplicaHandle replica, Predicate<AttributeType> secret, Pauses pauses, Function<String, ExecutorService> pools) {
+  public Writer(
+      Directory directory,
+      ReplicaHandle replica,
+      Predicate<AttributeType> secret,
+      Pauses pauses,
+      Function<String, ExecutorService> pools) {
     bulkThreads = pools.apply("write-bulk-");
     retryThreads = pools.apply("write-retry-");
     this.secret = secret;

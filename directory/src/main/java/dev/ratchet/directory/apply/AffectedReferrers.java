@@ -59,7 +59,8 @@ final class AffectedReferrers {
     // No index finds the values that lie below a container and name no entry.
     if (changes.heldNames.size() > EncodedChanges.FEW_DEPARTURES
         || changes.heldNames.stream()
-            .anyMatch(op -> op.event() == Op.HeldName.Event.RENAME_OF_CONTAINER || movesValuesBelow(op, store))
+            .anyMatch(op ->
+                op.event() == Op.HeldName.Event.RENAME_OF_CONTAINER || movesValuesBelow(op, store))
         || (!changes.heldNames.isEmpty() && !UpperRdns.complete(published.catalog()))
         || !indexes.stream().allMatch(Index::ready)) {
       return null;

@@ -93,7 +93,8 @@ public final class ChangedEntries {
 
   /**
    * A URL keeps the last name of a deleted entry, which the copy may never have had, and it follows
-   * an entry that wins or loses a conflict. Nothing says which URLs named those, so all {@link #dynamicGroups} are listed.
+   * an entry that wins or loses a conflict. Nothing says which URLs named those, so all {@link
+   * #dynamicGroups} are listed.
    */
   private boolean urlsInDoubt;
 

@@ -55,7 +55,8 @@ public final class Route implements AutoCloseable {
       Writer writer,
       ReplicaHandle replica,
       End end,
-      Runnable awaitAudit, ExecutorService pool) {
+      Runnable awaitAudit,
+      ExecutorService pool) {
     this.pool = pool;
     this.directory = directory;
     this.configuration = configuration;
@@ -67,16 +68,15 @@ public final class Route implements AutoCloseable {
   }
 
   public static ExecutorService newPool() {
-    return 
-      new ThreadPoolExecutor(
-          THREADS,
-          THREADS,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("write-route-", 0).daemon().factory(),
-          // A write that ends after the run still gets its answer.
-          (task, _) -> task.run());
+    return new ThreadPoolExecutor(
+        THREADS,
+        THREADS,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        Thread.ofPlatform().name("write-route-", 0).daemon().factory(),
+        // A write that ends after the run still gets its answer.
+        (task, _) -> task.run());
   }
 
   /**

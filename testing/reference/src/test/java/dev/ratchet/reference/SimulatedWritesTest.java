@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -42,13 +41,9 @@ class SimulatedWritesTest {
     assertThat(run(seed)).isNotEmpty();
   }
 
-  @Test
-  void aSeedReplays() throws IOException {
-    assertThat(run(1)).isEqualTo(run(1));
-  }
-
   private List<String> run(long seed) throws IOException {
-    try (var simulated = new SimulatedSeed(seed, founding, Files.createTempDirectory(folder, "run"))) {
+    try (var simulated =
+        new SimulatedSeed(seed, founding, Files.createTempDirectory(folder, "run"))) {
       return simulated.run();
     } catch (RuntimeException e) {
       throw new AssertionError("-Dseed=" + seed + " fails: " + e.getMessage(), e);

@@ -1,10 +1,10 @@
 package dev.ratchet.reference.draw;
 
-import dev.ratchet.reference.model.Name;
 import dev.ratchet.reference.model.Attribute;
 import dev.ratchet.reference.model.Handles;
 import dev.ratchet.reference.model.Handles.Kind;
 import dev.ratchet.reference.model.Model;
+import dev.ratchet.reference.model.Name;
 import dev.ratchet.reference.model.Step;
 import dev.ratchet.reference.model.View;
 import java.util.ArrayList;
@@ -130,7 +130,10 @@ public final class Draw {
   }
 
   private String code(String account) {
-    String password = view.tree.isLive(account) ? among(List.copyOf(view.values(account, Attribute.PASSWORD).keySet())) : "none";
+    String password =
+        view.tree.isLive(account)
+            ? among(List.copyOf(view.values(account, Attribute.PASSWORD).keySet()))
+            : "none";
     return "bind %s %s %d".formatted(account, password, dice.pick(List.of(0, 3)));
   }
 
@@ -200,7 +203,8 @@ public final class Draw {
     String rdn = change == 1 ? view.tree.name(entry).rdn() : rdn(Kind.of(entry));
     String parent = change == 2 ? view.tree.name(entry).parent() : parent();
     return "rename %s %s%s"
-        .formatted(entry, newName(Kind.of(entry), rdn + "," + parent), dice.oneIn(3) ? " keep" : "");
+        .formatted(
+            entry, newName(Kind.of(entry), rdn + "," + parent), dice.oneIn(3) ? " keep" : "");
   }
 
   private String rdn(Kind kind) {
@@ -245,7 +249,8 @@ public final class Draw {
   private String newName(Kind kind, String other) {
     List<String> awaited =
         view.tree.entries().stream()
-            .flatMap(entry -> NAMING.stream().flatMap(it -> view.values(entry, it).keySet().stream()))
+            .flatMap(
+                entry -> NAMING.stream().flatMap(it -> view.values(entry, it).keySet().stream()))
             .filter(Name::isOne)
             .toList();
     return kind == Kind.PERSON && !awaited.isEmpty() && dice.oneIn(2) ? dice.pick(awaited) : other;

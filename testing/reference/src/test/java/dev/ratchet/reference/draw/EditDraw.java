@@ -1,6 +1,5 @@
 package dev.ratchet.reference.draw;
 
-import dev.ratchet.reference.model.SignIns;
 import static dev.ratchet.reference.model.Attribute.CN;
 import static dev.ratchet.reference.model.Attribute.COUNTER;
 import static dev.ratchet.reference.model.Attribute.DESCRIPTION;
@@ -22,6 +21,7 @@ import static dev.ratchet.reference.model.Attribute.UNIQUE_MEMBER;
 
 import dev.ratchet.reference.model.Attribute;
 import dev.ratchet.reference.model.Handles.Kind;
+import dev.ratchet.reference.model.SignIns;
 import dev.ratchet.reference.model.View;
 import java.util.List;
 import java.util.stream.Stream;
@@ -54,10 +54,21 @@ final class EditDraw {
               DISABLED,
               START,
               END,
-              Attribute.LOCKED, Attribute.SECRET, Attribute.DRIFT,
+              Attribute.LOCKED,
+              Attribute.SECRET,
+              Attribute.DRIFT,
               Attribute.WARD);
       case UNIT -> List.of(OU, DESCRIPTION, SEE_ALSO);
-      case GROUP -> List.of(CN, MEMBER, MEMBER_END, UNIQUE_MEMBER, MEMBER_UID, SEE_ALSO, Attribute.OWNER, Attribute.GROUP_TYPE);
+      case GROUP ->
+          List.of(
+              CN,
+              MEMBER,
+              MEMBER_END,
+              UNIQUE_MEMBER,
+              MEMBER_UID,
+              SEE_ALSO,
+              Attribute.OWNER,
+              Attribute.GROUP_TYPE);
       case DYNAMIC_GROUP -> List.of(Attribute.URL);
       case ACCESS_RULE, READ_RULE -> List.of(MEMBER, MEMBER_END);
       case POLICY -> List.of(MEMBER, MEMBER_END, Attribute.MAX_IDLE);
@@ -119,7 +130,8 @@ final class EditDraw {
     return switch (attribute) {
       case UID, CN, OU -> dice.pick(namesOf(attribute));
       case COUNTER -> String.valueOf(dice.below(4));
-      case MANAGER, SEE_ALSO, MEMBER, UNIQUE_MEMBER, OWNER -> dice.oneIn(4) ? anyName() : anyEntry();
+      case MANAGER, SEE_ALSO, MEMBER, UNIQUE_MEMBER, OWNER ->
+          dice.oneIn(4) ? anyName() : anyEntry();
       case MEMBER_END -> laterHour() + "@" + anyMember();
       case PASSWORD -> "pw" + (1 + dice.below(3));
       case DISABLED -> dice.oneIn(4) ? "FALSE" : "TRUE";
@@ -128,8 +140,7 @@ final class EditDraw {
       case DRIFT -> dice.pick(List.of("0", "3"));
       case GROUP_TYPE -> dice.pick(List.of(Attribute.MAILING_LIST, "-2147483646"));
       case MAX_IDLE -> String.valueOf(3600 * SignIns.MAX_IDLE_HOURS);
-      case URL ->
-          dice.pick(List.of("u3?description=x", "u1?description=x", "base?manager=p1"));
+      case URL -> dice.pick(List.of("u3?description=x", "u1?description=x", "base?manager=p1"));
       case START, END -> String.valueOf(view.hour + dice.below(3));
       default -> dice.pick(List.of("x", "y", "z", "X"));
     };

@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Drops steps, and words of steps, for as long as a history still fails. Rules and crowds stay whole. */
+/**
+ * Drops steps, and words of steps, for as long as a history still fails. Rules and crowds stay
+ * whole.
+ */
 public final class Shrinker {
   /** A step needs its subject and its name, or its first edit. */
   private static final int LEAST_WORDS = 2;

@@ -17,10 +17,7 @@ enum Theme {
   BARS(
       "modify modify bind",
       "userPassword nsAccountLock pwdAccountLockedTime pwdStartTime pwdEndTime"),
-  CODES(
-      "modify code",
-      "oathSecret oathTOTPTimeStepDrift",
-      "y +member=g2 +ratchetNeedsCode=TRUE"),
+  CODES("modify code", "oathSecret oathTOTPTimeStepDrift", "y +member=g2 +ratchetNeedsCode=TRUE"),
   POLICIES(
       "modify modify modify-rule modify-rule bind wait",
       "userPassword member ratchetMaxIdle",

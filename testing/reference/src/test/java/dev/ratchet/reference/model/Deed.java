@@ -7,7 +7,13 @@ import java.util.Set;
 /** A saved request, with what its server showed before and after it. */
 public record Deed(Step step, View before, View after) {
   private static final Set<Attribute> UNLISTED =
-      Set.of(Attribute.PASSWORD, Attribute.SECRET, Attribute.DRIFT, Attribute.MEMBER_END, Attribute.URL, Attribute.WARD);
+      Set.of(
+          Attribute.PASSWORD,
+          Attribute.SECRET,
+          Attribute.DRIFT,
+          Attribute.MEMBER_END,
+          Attribute.URL,
+          Attribute.WARD);
 
   public boolean concerns(String entry) {
     return step.verb().equals("delete")

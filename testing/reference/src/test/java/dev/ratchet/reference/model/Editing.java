@@ -134,7 +134,8 @@ final class Editing {
       int hour = Integer.parseInt(parts[0]);
       Undecided.unless(hour > view.hour && view.tree.isLive(parts[1]) && isMember.test(parts[1]));
       Undecided.unless(words.keySet().stream().filter(it -> it.endsWith(parts[1])).count() == 1);
-      Undecided.unless(!replaced || now.keySet().stream().filter(it -> it.endsWith(parts[1])).count() < 2);
+      Undecided.unless(
+          !replaced || now.keySet().stream().filter(it -> it.endsWith(parts[1])).count() < 2);
       Undecided.unless(word.how() != How.REPEATED);
       facts.add(new EndsCleared(entry, parts[1]));
       if (word.isPresent()) {

@@ -95,7 +95,8 @@ public final class Model {
     // A code works once, and the model does not know which step of the hour it is.
     Undecided.unless(!codeUses.contains(hour + step.subject()));
     boolean right = new Codes(view, step.subject()).accepts(Integer.parseInt(step.words().get(2)));
-    Refused.when(!right || !signIns.withPasswordAndCode(password).holds(), Refused.INVALID_CREDENTIALS);
+    Refused.when(
+        !right || !signIns.withPasswordAndCode(password).holds(), Refused.INVALID_CREDENTIALS);
     codeUses.add(hour + step.subject());
     save(step, Set.of(), List.of());
   }

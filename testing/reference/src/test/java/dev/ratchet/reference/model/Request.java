@@ -107,7 +107,8 @@ final class Request {
         facts.addAll(editing.facts());
       }
     });
-    if (step.verb().equals("modify") && editings.get(tree.name(entry).attribute()) instanceof Editing naming) {
+    if (step.verb().equals("modify")
+        && editings.get(tree.name(entry).attribute()) instanceof Editing naming) {
       Undecided.unless(!tree.isLoser(entry));
       Refused.when(!naming.has(tree.name(entry).value()), Refused.NAMING_VIOLATION);
     }

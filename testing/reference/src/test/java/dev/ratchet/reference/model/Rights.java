@@ -80,7 +80,8 @@ public final class Rights {
     if (edit.attribute() == Attribute.PASSWORD) {
       refuseUnless(covers(entry, "help-desk") && !isProtected(entry));
       Undecided.unless(edit.kind() == Edit.Kind.REPLACE);
-    } else if (Attribute.MEMBERS.contains(edit.attribute()) || edit.attribute() == Attribute.MEMBER_END) {
+    } else if (Attribute.MEMBERS.contains(edit.attribute())
+        || edit.attribute() == Attribute.MEMBER_END) {
       refuseUnless(owns(entry) && !isProtected(entry));
       Undecided.unless(view.all(Kind.POLICY).isEmpty());
     } else {
@@ -94,7 +95,8 @@ public final class Rights {
     if (rules("group-owner").noneMatch(rule -> inScope(rule, group))) {
       return false;
     }
-    Undecided.unless(view.values(group, Attribute.OWNER).keySet().stream().noneMatch(Kind.GROUP::has));
+    Undecided.unless(
+        view.values(group, Attribute.OWNER).keySet().stream().noneMatch(Kind.GROUP::has));
     Truth trusted = view.isTrusted(group, List.of(Attribute.OWNER), account);
     return view.has(group, Attribute.OWNER, account).and(trusted).holds();
   }

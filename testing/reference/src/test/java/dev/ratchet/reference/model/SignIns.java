@@ -38,7 +38,8 @@ public record SignIns(View view, String account) {
     boolean longSet =
         view.all(Kind.POLICY).stream()
             .flatMap(policy -> view.factsOf(policy).stream())
-            .filter(it -> it.fact() instanceof Value value && value.attribute() == Attribute.MAX_IDLE)
+            .filter(
+                it -> it.fact() instanceof Value value && value.attribute() == Attribute.MAX_IDLE)
             .anyMatch(it -> view.hour - it.write().hour() >= MAX_IDLE_HOURS);
     return longSet ? view.hasPolicy(account, Attribute.MAX_IDLE).and(Truth.MAYBE) : Truth.NO;
   }
@@ -158,6 +159,8 @@ public record SignIns(View view, String account) {
             .distinct()
             .toList();
     Truth old = byEachWrite.size() == 1 ? byEachWrite.getFirst() : Truth.MAYBE;
-    return view.hasPolicy(account, Attribute.MAX_AGE).and(old).and(new Rights(view, account).holdsRole().not().or(Truth.MAYBE));
+    return view.hasPolicy(account, Attribute.MAX_AGE)
+        .and(old)
+        .and(new Rights(view, account).holdsRole().not().or(Truth.MAYBE));
   }
 }

@@ -62,9 +62,12 @@ public final class Tree {
 
   /** Whether it, or an entry above it, has had one RDN in two spellings. */
   boolean mayBeRespelt(String entry) {
-    List<String> rdns = facts.of(entry, Named.class).stream().map(it -> it.fact().name().rdn()).toList();
+    List<String> rdns =
+        facts.of(entry, Named.class).stream().map(it -> it.fact().name().rdn()).toList();
     return live.contains(entry)
-        && (rdns.stream().anyMatch(one -> rdns.stream().anyMatch(it -> !it.equals(one) && it.equalsIgnoreCase(one)))
+        && (rdns.stream()
+                .anyMatch(one ->
+                    rdns.stream().anyMatch(it -> !it.equals(one) && it.equalsIgnoreCase(one)))
             || mayBeRespelt(parent(entry)));
   }
 

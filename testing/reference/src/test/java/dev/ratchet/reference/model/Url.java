@@ -9,12 +9,16 @@ record Url(String base, Attribute attribute, String value) {
     return new Url(parts[0], Attribute.named(parts[1]), parts[2]);
   }
 
-  /** Otherwise another entry may have taken the place of one that it names, or the URL
-   * may show a name in another letter case. */
+  /**
+   * Otherwise another entry may have taken the place of one that it names, or the URL may show a
+   * name in another letter case.
+   */
   boolean isSound(View view) {
     List<String> named =
         attribute.syntax == Attribute.Syntax.ENTRY ? List.of(base, value) : List.of(base);
-    return named.stream().allMatch(it -> view.tree.isInPlace(it) && !view.tree.wasDeleted(it) && !view.tree.mayBeRespelt(it));
+    return named.stream()
+        .allMatch(it ->
+            view.tree.isInPlace(it) && !view.tree.wasDeleted(it) && !view.tree.mayBeRespelt(it));
   }
 
   Truth finds(View view, String entry) {

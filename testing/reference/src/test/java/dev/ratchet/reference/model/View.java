@@ -114,13 +114,20 @@ public final class View {
 
   /** The same by values that give rights: their entries had their names when they were written. */
   public Truth admits(String group, String entry) {
-    return chain(group, entry, (outer, inner) -> holds(outer, inner).and(isTrusted(outer, Attribute.MEMBERS, inner)));
+    return chain(
+        group,
+        entry,
+        (outer, inner) -> holds(outer, inner).and(isTrusted(outer, Attribute.MEMBERS, inner)));
   }
 
   /** The same without mailing lists. */
   public Truth givesToken(String group, String entry) {
-    return chain(group, entry, (outer, inner) ->
-        holds(outer, inner).and(has(outer, Attribute.GROUP_TYPE, Attribute.MAILING_LIST).not()));
+    return chain(
+        group,
+        entry,
+        (outer, inner) ->
+            holds(outer, inner)
+                .and(has(outer, Attribute.GROUP_TYPE, Attribute.MAILING_LIST).not()));
   }
 
   private Truth chain(String top, String entry, BiFunction<String, String, Truth> link) {
@@ -141,8 +148,7 @@ public final class View {
   Truth isTrusted(String group, List<Attribute> attributes, String member) {
     List<Truth> byEachValue =
         facts.of(group, Value.class).stream()
-            .filter(
-                it -> attributes.contains(it.fact().attribute()) && it.fact().isPresent())
+            .filter(it -> attributes.contains(it.fact().attribute()) && it.fact().isPresent())
             .flatMap(it -> {
               Meanings.Meaning meaning = meanings.of(it.fact().value(), it.write());
               boolean older = meaning.since().stream().anyMatch(take -> take.saw(it.write()));

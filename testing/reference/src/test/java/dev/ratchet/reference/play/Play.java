@@ -1,19 +1,17 @@
 package dev.ratchet.reference.play;
 
-import dev.ratchet.reference.route.Rescues;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.unboundid.ldap.sdk.unboundidds.OneTimePassword;
-import dev.ratchet.reference.model.Attribute;
-import dev.ratchet.reference.server.Crowds;
-import dev.ratchet.reference.route.Accounts;
+
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPRequest;
 import com.unboundid.ldap.sdk.LDAPResult;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SimpleBindRequest;
+import com.unboundid.ldap.sdk.unboundidds.OneTimePassword;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.reference.draw.Dice;
+import dev.ratchet.reference.model.Attribute;
 import dev.ratchet.reference.model.Expected;
 import dev.ratchet.reference.model.Handles;
 import dev.ratchet.reference.model.Model;
@@ -21,6 +19,7 @@ import dev.ratchet.reference.model.Step;
 import dev.ratchet.reference.model.Texts;
 import dev.ratchet.reference.model.Tree;
 import dev.ratchet.reference.model.View;
+import dev.ratchet.reference.route.Accounts;
 import dev.ratchet.reference.route.Exports;
 import dev.ratchet.reference.route.Feeds;
 import dev.ratchet.reference.route.Filters;
@@ -28,18 +27,18 @@ import dev.ratchet.reference.route.Histories;
 import dev.ratchet.reference.route.Polls;
 import dev.ratchet.reference.route.ReadOnlyCopy;
 import dev.ratchet.reference.route.Readers;
+import dev.ratchet.reference.route.Rescues;
 import dev.ratchet.reference.route.Route;
 import dev.ratchet.reference.route.Sessions;
 import dev.ratchet.reference.route.Sight;
 import dev.ratchet.reference.server.Client;
+import dev.ratchet.reference.server.Crowds;
 import dev.ratchet.reference.server.Founding;
 import dev.ratchet.reference.server.Mismatch;
 import dev.ratchet.reference.server.Requests;
 import dev.ratchet.reference.server.Server;
 import dev.ratchet.reference.server.Uuids;
-import dev.ratchet.security.Security;
 import dev.ratchet.write.request.ParsedWrite;
-import dev.ratchet.write.request.WriteOptions;
 import dev.ratchet.write.request.WriteResult;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -92,7 +91,8 @@ final class Play implements AutoCloseable {
             new Feeds(),
             new Exports(folder),
             new Readers(),
-            new Sessions(), new Accounts(),
+            new Sessions(),
+            new Accounts(),
             new Histories(folder),
             new ReadOnlyCopy(new Server(founding.copyTo(folder.resolve("copy")), 8)));
     for (String name : Model.SERVERS) {
@@ -227,7 +227,8 @@ final class Play implements AutoCloseable {
   private LDAPResult bind(Step step, View view, Requests requests) throws LDAPException {
     String typed = step.words().get(1);
     if (step.words().size() > 2) {
-      String secret = view.values(step.subject(), Attribute.SECRET).keySet().stream().findAny().orElse("none");
+      String secret =
+          view.values(step.subject(), Attribute.SECRET).keySet().stream().findAny().orElse("none");
       long time = now.plusSeconds(30L * Integer.parseInt(step.words().get(2))).toEpochMilli();
       typed += OneTimePassword.totp(secret.getBytes(UTF_8), time, 30, 6);
     }
@@ -257,7 +258,8 @@ final class Play implements AutoCloseable {
   private void check(Step step) throws Exception {
     String name = step.server();
     Client admin = admins.get(name);
-    List<Entry> entries = new ArrayList<>(admin.search(Tree.BASE_DN, Crowds.leftOut(model, Client.ANY), "*", "+"));
+    List<Entry> entries =
+        new ArrayList<>(admin.search(Tree.BASE_DN, Crowds.leftOut(model, Client.ANY), "*", "+"));
     entries.addAll(admin.search("cn=config", Client.ANY, "*", "+"));
     Set<String> lines = Sight.without(Sight.LOCAL, uuids.lines(entries));
     Mismatch.requireNone("search", new Expected(model.view(name), Handles.ADMIN).faultsOf(lines));

@@ -39,7 +39,11 @@ public final class Accounts implements Route {
     View view = sight.view();
     String dn = sight.uuids().toProduct(view.tree.dn(account));
     byte[][] sids =
-        sight.client().connection.getEntry(dn, "tokenGroups").getAttributeValueByteArrays("tokenGroups");
+        sight
+            .client()
+            .connection
+            .getEntry(dn, "tokenGroups")
+            .getAttributeValueByteArrays("tokenGroups");
     List<String> rids = Stream.of(sids == null ? new byte[0][] : sids).map(Accounts::rid).toList();
     for (Entry entry : sight.inBase()) {
       String group = sight.uuids().handle(entry);

@@ -1,12 +1,12 @@
 package dev.ratchet.reference.route;
 
-import dev.ratchet.reference.model.Attribute;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldif.DuplicateValueBehavior;
 import com.unboundid.ldif.LDIFException;
 import com.unboundid.ldif.LDIFReader;
 import dev.ratchet.interop.exporting.Exporter;
 import dev.ratchet.reference.draw.Dice;
+import dev.ratchet.reference.model.Attribute;
 import dev.ratchet.reference.model.Expected;
 import dev.ratchet.reference.model.Tree;
 import dev.ratchet.reference.server.Client;
@@ -72,6 +72,9 @@ public record Exports(Path scratch) implements Route {
 
   private static Set<String> judged(Set<String> lines) {
     // An export leaves out a drift that no longer counts.
-    return Sight.without(Set.of(Attribute.DRIFT.ldapName), lines).stream().filter(Expected::isJudged).map(Expected::normal).collect(Collectors.toSet());
+    return Sight.without(Set.of(Attribute.DRIFT.ldapName), lines).stream()
+        .filter(Expected::isJudged)
+        .map(Expected::normal)
+        .collect(Collectors.toSet());
   }
 }

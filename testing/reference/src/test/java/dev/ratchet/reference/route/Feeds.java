@@ -1,7 +1,5 @@
 package dev.ratchet.reference.route;
 
-import java.util.stream.Stream;
-import dev.ratchet.reference.model.Attribute;
 import com.unboundid.asn1.ASN1OctetString;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
@@ -20,6 +18,7 @@ import com.unboundid.ldap.sdk.controls.ContentSyncRequestMode;
 import com.unboundid.ldap.sdk.controls.ContentSyncState;
 import com.unboundid.ldap.sdk.controls.ContentSyncStateControl;
 import dev.ratchet.reference.draw.Dice;
+import dev.ratchet.reference.model.Attribute;
 import dev.ratchet.reference.model.Expected;
 import dev.ratchet.reference.model.Handles;
 import dev.ratchet.reference.model.SignIns;
@@ -32,12 +31,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Consumers of the change feed. Some keep to one server, and one goes to any. */
 public final class Feeds implements Route {
   /** They change with other entries, or differ from server to server. */
   static final Set<String> UNTRACKED =
-      Set.of("memberOf", "hasSubordinates", "uSNChanged", "modifyTimestamp", "whenChanged", "ratchetLastSignIn");
+      Set.of(
+          "memberOf",
+          "hasSubordinates",
+          "uSNChanged",
+          "modifyTimestamp",
+          "whenChanged",
+          "ratchetLastSignIn");
 
   private static final String[] ATTRIBUTES = {
     "*", "entryUUID", "ratchetMemberEnd", "nsAccountLock", "pwdEndTime", "pwdStartTime"

@@ -144,7 +144,12 @@ public final class Filters implements Route {
         expected.add(entry);
       }
     }
-    var found = sight.client().connection.search(base, scope, sight.narrow(filter), "1.1").getSearchEntries();
+    var found =
+        sight
+            .client()
+            .connection
+            .search(base, scope, sight.narrow(filter), "1.1")
+            .getSearchEntries();
     String prefix = "%s %s %s: ".formatted(base, scope.getName(), filter);
     Mismatch.requireEqual("filter", names(sight, prefix, expected), names(sight, prefix, found));
   }

@@ -1,6 +1,5 @@
 package dev.ratchet.reference.route;
 
-import dev.ratchet.reference.server.Server;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.history.EventText;
 import dev.ratchet.history.HistoryStore;
@@ -15,6 +14,7 @@ import dev.ratchet.reference.model.Name;
 import dev.ratchet.reference.model.Texts;
 import dev.ratchet.reference.model.Tree;
 import dev.ratchet.reference.server.Mismatch;
+import dev.ratchet.reference.server.Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,12 +1,12 @@
 package dev.ratchet.reference.route;
 
-import dev.ratchet.reference.model.View;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.reference.draw.Dice;
 import dev.ratchet.reference.model.Texts;
 import dev.ratchet.reference.model.Tree;
+import dev.ratchet.reference.model.View;
 import dev.ratchet.reference.server.Mismatch;
 import java.time.Instant;
 import java.util.HashMap;
@@ -15,7 +15,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** A poll by number or by time must find each entry that shows otherwise than at the last one. A new equality rule changes no entry, though it may join two values. */
+/**
+ * A poll by number or by time must find each entry that shows otherwise than at the last one. A new
+ * equality rule changes no entry, though it may join two values.
+ */
 public final class Polls implements Route {
   private record Visit(long usn, Instant time, View view, Map<String, Set<String>> entries) {}
 
@@ -30,8 +33,10 @@ public final class Polls implements Route {
       entries.put(sight.uuids().handle(entry), Sight.without(Feeds.UNTRACKED, lines));
     }
     Instant now = Instant.ofEpochMilli(sight.server().core().timeMillis());
-    Visit visit = new Visit(root.getAttributeValueAsLong("highestCommittedUSN"), now, sight.view(), entries);
-    if (visits.put(sight.name(), visit) instanceof Visit last && last.view.keepsCase() == visit.view.keepsCase()) {
+    Visit visit =
+        new Visit(root.getAttributeValueAsLong("highestCommittedUSN"), now, sight.view(), entries);
+    if (visits.put(sight.name(), visit) instanceof Visit last
+        && last.view.keepsCase() == visit.view.keepsCase()) {
       poll(sight, last, visit, "uSNChanged", String.valueOf(last.usn + 1));
       poll(sight, last, visit, "modifyTimestamp", Texts.time(last.time));
     }

@@ -35,7 +35,12 @@ public final class ReadOnlyCopy implements Route {
   private static final String SOURCE = "b";
   private static final String ENROLMENT = "g2";
   private static final Set<String> SECRETS =
-      Set.of("userPassword", "oathSecret", "oathTOTPTimeStepDrift", "pwdHistory", "ratchetPasswordTime");
+      Set.of(
+          "userPassword",
+          "oathSecret",
+          "oathTOTPTimeStepDrift",
+          "pwdHistory",
+          "ratchetPasswordTime");
 
   private final Server copy;
   private final Client reader;
@@ -58,7 +63,8 @@ public final class ReadOnlyCopy implements Route {
       return;
     }
     follow(sight.server());
-    List<Entry> entries = List.copyOf(reader.search(Tree.BASE_DN, sight.narrow(Client.ANY), "*", "+"));
+    List<Entry> entries =
+        List.copyOf(reader.search(Tree.BASE_DN, sight.narrow(Client.ANY), "*", "+"));
     Mismatch.requireEqual("read-only copy", plain(sight, sight.inBase()), plain(sight, entries));
     for (String account : sight.view().all(Kind.PERSON)) {
       checkPasswords(sight, account);

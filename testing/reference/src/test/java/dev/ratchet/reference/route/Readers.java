@@ -1,21 +1,21 @@
 package dev.ratchet.reference.route;
 
-import dev.ratchet.reference.model.Step;
-import dev.ratchet.reference.server.Requests;
-import com.unboundid.ldap.sdk.LDAPResult;
-import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.LDAPResult;
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.reference.draw.Dice;
 import dev.ratchet.reference.model.Expected;
 import dev.ratchet.reference.model.Handles.Kind;
 import dev.ratchet.reference.model.Rights;
 import dev.ratchet.reference.model.SignIns;
+import dev.ratchet.reference.model.Step;
 import dev.ratchet.reference.model.Tree;
 import dev.ratchet.reference.model.Truth;
 import dev.ratchet.reference.model.View;
 import dev.ratchet.reference.server.Client;
 import dev.ratchet.reference.server.Mismatch;
+import dev.ratchet.reference.server.Requests;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +40,8 @@ public final class Readers implements Route {
     }
     String reader = dice.pick(people);
     try (Client client = Client.as(reader, view, sight.uuids(), sight.server())) {
-      List<Entry> entries = List.copyOf(client.search(Tree.BASE_DN, sight.narrow(Client.ANY), "*", "+"));
+      List<Entry> entries =
+          List.copyOf(client.search(Tree.BASE_DN, sight.narrow(Client.ANY), "*", "+"));
       List<String> faults = new Expected(view, reader).faultsOf(sight.uuids().lines(entries));
       Mismatch.requireNone(
           "reader " + reader, faults.stream().filter(fault -> !isOfConfig(view, fault)).toList());

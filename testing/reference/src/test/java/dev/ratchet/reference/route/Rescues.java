@@ -59,7 +59,9 @@ public final class Rescues {
     boolean mayHaveEnded =
         sight.view().hour > 0 && start().tree.entries().stream().anyMatch(sight.view()::hasHadEnds);
     // The model does not say what becomes of values whose definition the undo takes back.
-    if (sight.model().hasCrowd() || mayHaveEnded || sight.view().definesWard()
+    if (sight.model().hasCrowd()
+        || mayHaveEnded
+        || sight.view().definesWard()
         || !sight.deeds().stream().allMatch(it -> it.step().author().equals(Handles.ADMIN))) {
       return;
     }
@@ -69,7 +71,8 @@ public final class Rescues {
       History history = new Kept(store, server);
       history.catchUp();
       var request =
-          new Undoing.Request(start().tree.dn(Handles.ADMIN), Texts.START.toString(), "", true, false);
+          new Undoing.Request(
+              start().tree.dn(Handles.ADMIN), Texts.START.toString(), "", true, false);
       new AuthorUndo(request, server.directory(), history, writes(server), () -> true)
           .run(true, report::add);
     }
@@ -91,21 +94,27 @@ public final class Rescues {
           .run(entries.choose(List.of(Tree.BASE_DN), true), it -> problems.add(it.problem()));
     }
     if (problems.stream().allMatch(String::isEmpty)) {
-      compare("recover", sight, line ->
-          !hasNamed(sight)
-              || (start().tree.isLive(Expected.entryOf(line)) && !isOfNames(Expected.attributeOf(line))));
+      compare(
+          "recover",
+          sight,
+          line ->
+              !hasNamed(sight)
+                  || (start().tree.isLive(Expected.entryOf(line))
+                      && !isOfNames(Expected.attributeOf(line))));
     }
   }
 
   private static boolean isOfNames(String attribute) {
-    return Set.of("dn", "uid", "cn", "ou", "hasSubordinates", "memberOf", "memberURL").contains(attribute)
+    return Set.of("dn", "uid", "cn", "ou", "hasSubordinates", "memberOf", "memberURL")
+            .contains(attribute)
         || Attribute.named(attribute).syntax == Attribute.Syntax.ENTRY;
   }
 
   private static void compare(String route, Sight sight, Predicate<String> judged)
       throws LDAPException {
     var entries = sight.client().search(Tree.BASE_DN, sight.narrow(Client.ANY), "*", "+");
-    List<String> faults = new Expected(start(), Handles.ADMIN).faultsOf(sight.uuids().lines(entries));
+    List<String> faults =
+        new Expected(start(), Handles.ADMIN).faultsOf(sight.uuids().lines(entries));
     Mismatch.requireNone(
         route,
         faults.stream()
@@ -119,18 +128,25 @@ public final class Rescues {
     String name = Expected.attributeOf(line);
     if (OF_SIGN_IN.stream().anyMatch(it -> it.ldapName.equals(name))) {
       return true;
-    } else if (!hasNamed(sight) || !isOfNames(name) || !line.contains("=") || name.equals("dn") || name.equals("memberURL")) {
+    } else if (!hasNamed(sight)
+        || !isOfNames(name)
+        || !line.contains("=")
+        || name.equals("dn")
+        || name.equals("memberURL")) {
       return false;
     } else if (name.equals("memberOf")) {
       return fault.startsWith("shows");
     }
-    return start().tree.isLive(Expected.entryOf(line)) && start().values(Expected.entryOf(line), Attribute.named(name)).keySet().stream()
-        .filter(Name::isOne)
-        .anyMatch(it -> fault.startsWith("shows") || line.endsWith(start().tree.dn(Name.parse(it))));
+    return start().tree.isLive(Expected.entryOf(line))
+        && start().values(Expected.entryOf(line), Attribute.named(name)).keySet().stream()
+            .filter(Name::isOne)
+            .anyMatch(
+                it -> fault.startsWith("shows") || line.endsWith(start().tree.dn(Name.parse(it))));
   }
 
   private static boolean hasNamed(Sight sight) {
-    return sight.deeds().stream().anyMatch(it -> Set.of("rename", "add").contains(it.step().verb()));
+    return sight.deeds().stream()
+        .anyMatch(it -> Set.of("rename", "add").contains(it.step().verb()));
   }
 
   private static View start() {

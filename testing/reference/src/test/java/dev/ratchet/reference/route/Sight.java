@@ -1,8 +1,7 @@
 package dev.ratchet.reference.route;
 
-import com.unboundid.ldap.sdk.Filter;
-import dev.ratchet.reference.server.Crowds;
 import com.unboundid.ldap.sdk.Entry;
+import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.reference.model.Deed;
 import dev.ratchet.reference.model.Expected;
 import dev.ratchet.reference.model.Handles.Kind;
@@ -10,6 +9,7 @@ import dev.ratchet.reference.model.Model;
 import dev.ratchet.reference.model.Tree;
 import dev.ratchet.reference.model.View;
 import dev.ratchet.reference.server.Client;
+import dev.ratchet.reference.server.Crowds;
 import dev.ratchet.reference.server.Server;
 import dev.ratchet.reference.server.Uuids;
 import java.util.Collection;
@@ -27,7 +27,8 @@ import java.util.stream.Collectors;
 public record Sight(
     String name, Server server, Client client, Model model, Uuids uuids, List<Entry> entries) {
   /** They differ from server to server, or change with sign-ins. */
-  public static final Set<String> LOCAL = Set.of("uSNChanged", "modifyTimestamp", "whenChanged", "ratchetLastSignIn", "ratchetCodeUse");
+  public static final Set<String> LOCAL =
+      Set.of("uSNChanged", "modifyTimestamp", "whenChanged", "ratchetLastSignIn", "ratchetCodeUse");
 
   View view() {
     return model.view(name);

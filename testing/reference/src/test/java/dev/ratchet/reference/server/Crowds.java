@@ -1,6 +1,5 @@
 package dev.ratchet.reference.server;
 
-import java.util.stream.Stream;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -11,12 +10,12 @@ import com.unboundid.ldif.LDIFChangeRecord;
 import com.unboundid.ldif.LDIFModifyChangeRecord;
 import dev.ratchet.reference.model.Model;
 import dev.ratchet.write.request.ParsedWrite;
-import dev.ratchet.write.request.WriteOptions;
 import dev.ratchet.write.request.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Entries and removed values in such numbers that a server goes other ways. They change nothing
@@ -29,10 +28,17 @@ public final class Crowds {
 
   public static Filter leftOut(Model model, Filter filter) {
     List<Filter> others =
-        Stream.of("extensibleObject", "organizationalRole", "groupOfURLs", "ratchetContainer", "person")
+        Stream.of(
+                "extensibleObject",
+                "organizationalRole",
+                "groupOfURLs",
+                "ratchetContainer",
+                "person")
             .map(name -> Filter.createEqualityFilter("objectClass", name))
             .toList();
-    return model.hasCrowd() ? Filter.createANDFilter(filter, Filter.createORFilter(others)) : filter;
+    return model.hasCrowd()
+        ? Filter.createANDFilter(filter, Filter.createORFilter(others))
+        : filter;
   }
 
   /** Gives an entry that many siblings. */

@@ -30,7 +30,9 @@ public final class Founding {
     String ldif =
         Model.FOUNDING.stream()
             .map(step -> requests.entry(step).toLDIFString())
-            .collect(Collectors.joining("\n", "dn: cn=schema\nattributeTypes: " + DRIFT_TYPE + "\n\n", ""));
+            .collect(
+                Collectors.joining(
+                    "\n", "dn: cn=schema\nattributeTypes: " + DRIFT_TYPE + "\n\n", ""));
     store = folder.resolve("founding");
     importInto(store, Files.writeString(folder.resolve("founding.ldif"), ldif));
   }

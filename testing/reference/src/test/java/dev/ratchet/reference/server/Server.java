@@ -1,17 +1,12 @@
 package dev.ratchet.reference.server;
 
-import dev.ratchet.write.request.ParsedWrite;
-import dev.ratchet.write.request.WriteOptions;
-import dev.ratchet.write.request.WriteResult;
-import dev.ratchet.directory.recycle.RecycleBin;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.fixture.Blocks;
 import dev.ratchet.directory.fixture.Transfers;
+import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.ldap.LdapServer;
 import dev.ratchet.ldap.settings.LdapSettings;
 import dev.ratchet.ldap.settings.Limits;
@@ -29,6 +24,9 @@ import dev.ratchet.write.MemberExpiry;
 import dev.ratchet.write.Pauses;
 import dev.ratchet.write.Writer;
 import dev.ratchet.write.fixture.Sequencer;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.WriteOptions;
+import dev.ratchet.write.request.WriteResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -42,7 +40,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
 /** One server, from its LDAP port down to its files. Its clock moves only when it is told to. */
@@ -81,7 +81,8 @@ public final class Server implements AutoCloseable {
     security = new Security(directory, writer, core, SiteHelp.NONE, null);
     expiry = new MemberExpiry(directory, writer, core);
     byte[] password = Founding.ADMIN_PASSWORD.getBytes(UTF_8);
-    administrator = security.bind("cn=admin," + Tree.BASE_DN, password, "127.0.0.1").join().caller();
+    administrator =
+        security.bind("cn=admin," + Tree.BASE_DN, password, "127.0.0.1").join().caller();
     ldap.open(directory, security, core);
   }
 

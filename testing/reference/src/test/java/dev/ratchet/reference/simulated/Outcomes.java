@@ -17,7 +17,8 @@ import java.util.function.Predicate;
 /** What a healed cluster must show, given what its clients heard. */
 record Outcomes(List<Request> requests, Directory directory) {
   /** The time after which a write may no longer win, and the clocks' error, in microseconds. */
-  private static final long LEEWAY = 120_000 + 2 * SimulatedSeed.MOST_CLOCK_ERROR_MILLIS * 1000 + 50_000;
+  private static final long LEEWAY =
+      120_000 + 2 * SimulatedSeed.MOST_CLOCK_ERROR_MILLIS * 1000 + 50_000;
 
   /** {@code announced} tells the conditional writes of which every site has heard in time. */
   void check(Predicate<Request> announced) {
@@ -78,7 +79,8 @@ record Outcomes(List<Request> requests, Directory directory) {
     require(winner == null || winner.mayBeWritten(), "a refused replace shows", winner);
     for (Request other : requests) {
       boolean binds =
-          other.kind == Kind.REPLACE || (other.kind == Kind.REPLACE_AT_OWNER && announced.test(other));
+          other.kind == Kind.REPLACE
+              || (other.kind == Kind.REPLACE_AT_OWNER && announced.test(other));
       if (binds && other.isSaved()) {
         require(winner != null, "it is lost", other);
         long until = winner.kind == Kind.REPLACE ? winner.sentAt : winner.answeredAt;

@@ -1,7 +1,5 @@
 package dev.ratchet.reference.simulated;
 
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -26,6 +24,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.LongPredicate;
 
 /** One process's directory, writer and route, on the simulator's clocks and in its one thread. */
@@ -94,9 +94,13 @@ final class RealGuest implements Guest {
       var never = new ScheduledThreadPoolExecutor(0, new ThreadPoolExecutor.DiscardPolicy());
       never.shutdown();
       security = new Security(directory, writer, core, SiteHelp.NONE, null, tasks, never);
-      core.owner().serve(security.route().service((_, _, _, _) -> {
-        throw new LDAPException(ResultCode.OTHER, "no simulated client speaks LDAP");
-      }));
+      core.owner()
+          .serve(
+              security
+                  .route()
+                  .service((_, _, _, _) -> {
+                    throw new LDAPException(ResultCode.OTHER, "no simulated client speaks LDAP");
+                  }));
     }
   }
 
@@ -118,7 +122,10 @@ final class RealGuest implements Guest {
         make(request, client);
       } else {
         core.awaitCurrent(current ->
-            tasks.execute(current ? () -> make(request, client) : () -> request.answered(ResultCode.BUSY, machine.now())));
+            tasks.execute(
+                current
+                    ? () -> make(request, client)
+                    : () -> request.answered(ResultCode.BUSY, machine.now())));
       }
     });
   }

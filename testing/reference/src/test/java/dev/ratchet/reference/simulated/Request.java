@@ -2,13 +2,13 @@ package dev.ratchet.reference.simulated;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldif.LDIFException;
 import com.unboundid.ldif.LDIFReader;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.schema.Dn;
-import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.Requester;
 import dev.ratchet.write.request.ServerWrite;
@@ -79,12 +79,10 @@ final class Request {
           default -> null;
         };
     try {
-      Filter assertion =
-          condition == null
-              ? null
-              : Filter.create(condition);
+      Filter assertion = condition == null ? null : Filter.create(condition);
       return new ServerWrite.Command(
-          ParsedWrite.of(LDIFReader.decodeChangeRecord(ldif().split("\\|", -1)), directory.schema()),
+          ParsedWrite.of(
+              LDIFReader.decodeChangeRecord(ldif().split("\\|", -1)), directory.schema()),
           new WriteOptions(assertion, false, false, false, false).forRequester(client));
     } catch (LDAPException | LDIFException e) {
       throw new IllegalStateException(e);
@@ -95,7 +93,8 @@ final class Request {
     String modify = "dn: %s|changetype: modify|%s: %3$s|%3$s: %4$s";
     return switch (kind) {
       case INCREMENT -> modify.formatted(PERSON, "increment", kind.attribute, 1);
-      case SWAP, REPLACE, REPLACE_AT_OWNER -> modify.formatted(PERSON, "replace", kind.attribute, value);
+      case SWAP, REPLACE, REPLACE_AT_OWNER ->
+          modify.formatted(PERSON, "replace", kind.attribute, value);
       case ADD_VALUE -> modify.formatted(PERSON, "add", kind.attribute, value);
       case ADD_MEMBER -> modify.formatted(GROUP, "add", kind.attribute, value);
       case ADD_ENTRY ->

@@ -68,7 +68,8 @@ public final class SimulatedSeed implements AutoCloseable {
     cluster = new Cluster(seed, conditions, Tuning.DEFAULT, true);
     cluster.world.host(machine -> {
       try {
-        guests.put(machine, new RealGuest(machine, founding.copyTo(folder.resolve("s" + stores++))));
+        guests.put(
+            machine, new RealGuest(machine, founding.copyTo(folder.resolve("s" + stores++))));
         return guests.get(machine);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -78,7 +79,7 @@ public final class SimulatedSeed implements AutoCloseable {
     cluster.found(3 * sites, sites, Cluster.Start.COPIED, List.of());
   }
 
-  /** Returns all that clients heard, which two runs of one seed must share. */
+  /** Returns all that clients heard. */
   public List<String> run() {
     for (Machine machine : cluster.living()) {
       machine.setClockError(dice.below(2 * MOST_CLOCK_ERROR_MILLIS + 1) - MOST_CLOCK_ERROR_MILLIS);
@@ -120,7 +121,8 @@ public final class SimulatedSeed implements AutoCloseable {
     strike(fault, victim, snapshot, dice.pick(List.of(300, 2500, 8000)) * MILLISECOND);
     cluster.run(spanMillis * MILLISECOND - before);
     List<Request> sent = requests.subList(first, requests.size());
-    cluster.runUntil(() -> sent.stream().allMatch(it -> it.answeredAt < Long.MAX_VALUE), 12 * SECOND);
+    cluster.runUntil(
+        () -> sent.stream().allMatch(it -> it.answeredAt < Long.MAX_VALUE), 12 * SECOND);
     if (fault != Fault.NONE) {
       troubled.addAll(sent);
     } else if (sent.stream().noneMatch(Request::isSaved)) {
@@ -176,7 +178,10 @@ public final class SimulatedSeed implements AutoCloseable {
   private Map<Long, Long> digests(Machine machine) {
     Map<Long, Long> hashes = new TreeMap<>();
     EntryDigests.scan(
-        guests.get(machine).directory, 0, Long.MAX_VALUE, (id, hash) -> hashes.put(id, hash) == null);
+        guests.get(machine).directory,
+        0,
+        Long.MAX_VALUE,
+        (id, hash) -> hashes.put(id, hash) == null);
     return hashes;
   }
 

@@ -1,6 +1,5 @@
 package dev.ratchet.simulator.world;
 
-import java.util.function.Function;
 import dev.ratchet.replication.record.LayerRef;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What all machines of one simulation share. */
