@@ -27,8 +27,6 @@ import java.util.function.Consumer;
 
 /** The paths of {@code ratchet history} and {@code ratchet undo}. */
 record HistoryRoutes(ServedDirectory served) {
-  private static final String SITE_AWAY =
-      "Another site is out of reach, so its latest changes may be missing.";
   private static final long PROGRESS_NANOS = Duration.ofSeconds(2).toNanos();
 
   Object page(AdminRequest request) throws IOException {
@@ -37,10 +35,9 @@ record HistoryRoutes(ServedDirectory served) {
 
   HistoryPage page(Query query, Directory directory) throws IOException {
     List<String> gaps = new ArrayList<>();
-    if (query.cursor().isEmpty() && served.isOpenedForReads()) {
-      gaps.add("This server is open only for reads, so later changes may be missing.");
-    } else if (query.cursor().isEmpty() && !served.hearsEverySite()) {
-      gaps.add(SITE_AWAY);
+    String doubt = query.cursor().isEmpty() ? served.doubt() : "";
+    if (!doubt.isEmpty()) {
+      gaps.add(doubt);
     }
     Page page = service().query(query);
     page.gaps().forEach(gap -> gaps.add(gap.sentence()));
@@ -100,7 +97,9 @@ record HistoryRoutes(ServedDirectory served) {
               if (!heardAll) {
                 lines.accept(
                     new Undoing.Line(
-                        Undoing.Kind.PROBLEM, "", SITE_AWAY + " Run this again when it is back."));
+                        Undoing.Kind.PROBLEM,
+                        "",
+                        ServedDirectory.SITE_AWAY + " Run this again when it is back."));
               }
               undo.run(heardAll, lines);
             } catch (IllegalArgumentException refused) {

@@ -23,6 +23,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The serving run's directory, as the routes read and write it. */
 record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions) {
+  static final String SITE_AWAY =
+      "Another site is out of reach, so its latest changes may be missing.";
+
   private static final int LONGEST_OPERATOR = 128;
 
   interface Read {
@@ -69,6 +72,16 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
     CompletableFuture<Boolean> heard = new CompletableFuture<>();
     server.handle().orElseThrow(HttpRefusal::notServing).catchUp(heard::complete);
     return Replicas.await(heard);
+  }
+
+  /**
+   * Waits as {@link #hearsEverySite} does, and says why changes may be missing still, or nothing.
+   */
+  String doubt() {
+    if (isOpenedForReads()) {
+      return "This server is open only for reads, so later changes may be missing.";
+    }
+    return hearsEverySite() ? "" : SITE_AWAY;
   }
 
   /** Such a server may lack any change, however long ago it was saved. */

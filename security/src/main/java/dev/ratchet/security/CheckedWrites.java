@@ -102,6 +102,24 @@ public final class CheckedWrites {
             answer -> audit.recordWrite(operation, caller, update.dn().toString(), answer, detail));
   }
 
+  /**
+   * Whether the reader's rights let her make an update of that entry now. It writes and audits
+   * nothing, and the write may still be refused for another reason.
+   */
+  public boolean hasRightTo(ParsedWrite update, Entry target, ReadAccess reading) {
+    try {
+      WriteAccess access = guard(update, reading);
+      access.begin();
+      access.allow(target);
+      if (update instanceof ParsedWrite.Modify) {
+        var _ = access.amend(target, update.mods());
+      }
+      return true;
+    } catch (LDAPException refusal) {
+      return !refusal.getResultCode().equals(ResultCode.INSUFFICIENT_ACCESS_RIGHTS);
+    }
+  }
+
   /** Audits a write that could not be parsed, and gives its answer. */
   public WriteResult refuseMalformed(
       Caller caller, String operation, String target, LDAPException fault) {

@@ -11,7 +11,14 @@ import java.util.Objects;
 public final class Desk {
   private Desk() {}
 
-  public record Found(String id, String dn, String name, boolean deleted) {}
+  /**
+   * An entry in a list.
+   *
+   * @param about what tells it from its namesakes
+   * @param editable whether it is a group whose members the user may change
+   */
+  public record Found(
+      String id, String dn, String name, boolean deleted, String about, boolean editable) {}
 
   /** With {@code more}, the search was too wide to list them all. */
   public record Results(List<Found> entries, boolean more) {}
@@ -24,6 +31,9 @@ public final class Desk {
    * @param obstacles a sentence for each reason why it cannot sign in
    * @param staysBarred whether one of those lasts until somebody changes the account
    * @param state differs after each write of its password, and each disable or enable
+   * @param passwordState differs after each write of its password
+   * @param actions the kinds of {@link Action} on it to which the user has the right
+   * @param doubt why all this may be out of date, or empty
    */
   public record Person(
       Found entry,
@@ -32,7 +42,29 @@ public final class Desk {
       boolean staysBarred,
       List<WrongPasswords.Source> wrongPasswords,
       List<Found> groups,
-      String state) {}
+      String state,
+      String passwordState,
+      List<String> actions,
+      String doubt) {}
+
+  /**
+   * One of a group's members.
+   *
+   * @param id empty for a value that names no entry
+   */
+  public record Member(String id, String name, String attribute, String value) {}
+
+  /**
+   * One group.
+   *
+   * @param tooLarge whether its members are too many to list, so that none is given
+   * @param dynamic whether a memberURL gives it members, which are not listed
+   */
+  public record Group(
+      Found entry, List<Member> members, boolean tooLarge, boolean dynamic, String doubt) {}
+
+  /** The removal of a {@link Member} that has no ID. */
+  public record Removal(String group, String attribute, String value) {}
 
   /**
    * Something to do to an account.
@@ -52,6 +84,13 @@ public final class Desk {
     }
   }
 
-  /** What became of an action. A reset gives the new password. */
-  public record Done(String message, String password) {}
+  /**
+   * What became of an action. A reset gives the new password, which holds as long as the account
+   * has that {@link Person#passwordState}.
+   */
+  public record Done(String message, String password, String passwordState) {
+    public Done(String message) {
+      this(message, "", "");
+    }
+  }
 }

@@ -14,7 +14,13 @@ public final class Messages {
   public record SignIn(String name, String password) {}
 
   /** The server is the name of the one whose console it is. */
-  public record Session(String token, String dn, String server, boolean administrator) {}
+  public record Session(
+      String token,
+      String dn,
+      String server,
+      boolean administrator,
+      boolean overAccounts,
+      boolean overGroups) {}
 
   /** One server's word to another on a console session. An empty token is a refusal. */
   public record Voucher(String token, String dn) {

@@ -7,24 +7,35 @@ import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.api.Messages.Session;
 import dev.ratchet.admin.api.Messages.SignIn;
 import dev.ratchet.admin.api.Messages.Voucher;
+import dev.ratchet.admin.desk.DeskView;
+import dev.ratchet.admin.desk.GroupView;
+import dev.ratchet.admin.desk.PlainRefusal;
 import dev.ratchet.admin.http.AdminRequest;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.status.Replicas;
+import dev.ratchet.directory.Directory;
 import dev.ratchet.peer.trust.SecretLabel;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Domain;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Role;
+import dev.ratchet.security.policy.Standing;
 import dev.ratchet.security.policy.Tenure;
+import dev.ratchet.security.signin.AccountName;
+import dev.ratchet.security.signin.BindName;
 import dev.ratchet.security.signin.BindResult;
 import dev.ratchet.server.Server;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Who is asking: a holder of the cluster secret, or someone with a role who signed in to the
- * console. A console session belongs to the run that checked its password, so a memory snapshot
+ * Who is asking: a holder of the cluster secret, or someone with a role or a group who signed in to
+ * the console. A console session belongs to the run that checked its password, so a memory snapshot
  * cannot bring one back.
  */
 public final class AdminSessions {
@@ -42,6 +53,10 @@ public final class AdminSessions {
   private sealed interface Proof {
     record Own(Caller caller, Set<Role> roles, Tenure tenure, Security run) implements Proof {}
 
+    /** That of a group's owner or editor. Each request goes by her rights of that moment. */
+    record OverGroups(Caller caller, Tenure tenure, Security run, Directory directory)
+        implements Proof {}
+
     /** It was opened at the gate. It lets the user look, but change nothing. */
     record Borrowed(Guarantors.Guarantee guarantee) implements Proof {}
   }
@@ -54,43 +69,93 @@ public final class AdminSessions {
 
   public Session signIn(AdminRequest request) {
     SignIn given = request.body(SignIn.class);
-    Voucher voucher =
-        server.serving()
-            ? open(given, request.client().address(), List.of(ADMINISTRATOR, Role.OVER_ACCOUNTS))
-            : borrow(given, request.client().address());
-    if (!voucher.grants()) {
-      throw new HttpRefusal(
-          403, "That is not an administrator's name and password, nor the help desk's.");
+    if (!server.serving()) {
+      Voucher voucher = borrow(given, request.client().address());
+      return new Session(voucher.token(), voucher.dn(), replicas.self().name(), true, true, true);
     }
-    return new Session(
-        voucher.token(),
-        voucher.dn(),
-        replicas.self().name(),
-        open.get(voucher.token()).filter(AdminSessions::administers).isPresent());
+    try {
+      replicas.awaitCurrent();
+    } catch (HttpRefusal _) {
+      throw PlainRefusal.unavailable();
+    }
+    return signInHere(given, request.client().address());
   }
 
-  /** The name is a DN, or {@code admin} for the built-in administrator. */
+  private Session signInHere(SignIn given, String clientAddress) {
+    Security security = server.security().orElseThrow(HttpRefusal::notServing);
+    Directory directory = server.directory().orElseThrow(HttpRefusal::notServing);
+    if (bind(given, clientAddress, security, directory) instanceof Caller caller) {
+      if (caller.mustChangePassword()) {
+        throw new HttpRefusal(
+            403, "Change your password first, and then sign in with the new one.");
+      }
+      boolean overGroups =
+          new GroupView(new DeskView(directory, security, security.readAccess(caller))).editsAny();
+      Proof proof = proofOfRole(caller, List.of(ADMINISTRATOR, Role.OVER_ACCOUNTS), security);
+      boolean overAccounts = proof != null;
+      if (proof == null && overGroups) {
+        Tenure tenure = new Tenure(List.of(caller.id()), directory);
+        proof = new Proof.OverGroups(caller, tenure, security, directory);
+      }
+      if (proof != null) {
+        return new Session(
+            open.add(proof),
+            caller.dn(),
+            replicas.self().name(),
+            administers(proof),
+            overAccounts,
+            overGroups);
+      }
+    }
+    throw new HttpRefusal(
+        403,
+        "That is not an administrator's name and password, nor those of anyone who looks after people or groups.");
+  }
+
+  /** For a server at the gate, which lets only administrators in. */
   public Voucher open(SignIn given, String clientAddress) {
-    return open(given, clientAddress, List.of(ADMINISTRATOR));
+    replicas.awaitCurrent();
+    Security security = server.security().orElseThrow(HttpRefusal::notServing);
+    Directory directory = server.directory().orElseThrow(HttpRefusal::notServing);
+    return bind(given, clientAddress, security, directory) instanceof Caller caller
+            && !caller.mustChangePassword()
+            && proofOfRole(caller, List.of(ADMINISTRATOR), security) instanceof Proof proof
+        ? new Voucher(open.add(proof), caller.dn())
+        : Voucher.REFUSED;
+  }
+
+  private static @Nullable Caller bind(
+      SignIn given, String clientAddress, Security security, Directory directory) {
+    String name =
+        given.name().equals("admin") ? security.operator().dn() : bindName(given.name(), directory);
+    BindResult bind =
+        Replicas.await(security.bind(name, given.password().getBytes(UTF_8), clientAddress));
+    security.audit().awaitLines();
+    return isAccepted(bind) && !bind.caller().isAnonymous() ? bind.caller() : null;
+  }
+
+  /** The name as a simple bind takes it, or else as a uid, or else as a sAMAccountName. */
+  static String bindName(String typed, Directory directory) {
+    if (Dn.parseOrNull(typed) != null) {
+      return typed;
+    }
+    String name = typed.strip();
+    return Stream.of(
+            name, AccountName.asBindName(name), Domain.shortName(directory.base()) + "\\" + name)
+        .filter(each -> new BindName(each, directory).account() != null)
+        .findFirst()
+        .orElse(AccountName.asBindName(name));
   }
 
   /** The session rests on the first kind of roles that the account has. */
-  private Voucher open(SignIn given, String clientAddress, List<Set<Role>> kinds) {
-    replicas.awaitCurrent();
-    Security security = server.security().orElseThrow(HttpRefusal::notServing);
-    String dn = given.name().equals("admin") ? security.operator().dn() : given.name();
-    BindResult bind =
-        Replicas.await(security.bind(dn, given.password().getBytes(UTF_8), clientAddress));
-    security.audit().awaitLines();
-    if (!isAccepted(bind) || bind.caller().mustChangePassword()) {
-      return Voucher.REFUSED;
-    }
+  private static @Nullable Proof proofOfRole(
+      Caller caller, List<Set<Role>> kinds, Security security) {
     for (Set<Role> roles : kinds) {
-      if (security.tenure(bind.caller(), roles) instanceof Tenure tenure) {
-        return new Voucher(open.add(new Proof.Own(bind.caller(), roles, tenure, security)), dn);
+      if (security.tenure(caller, roles) instanceof Tenure tenure) {
+        return new Proof.Own(caller, roles, tenure, security);
       }
     }
-    return Voucher.REFUSED;
+    return null;
   }
 
   /** Throws if the password could not be judged, since it may well be right. */
@@ -140,7 +205,11 @@ public final class AdminSessions {
   }
 
   private static boolean administers(Proof proof) {
-    return !(proof instanceof Proof.Own own) || own.roles().equals(ADMINISTRATOR);
+    return switch (proof) {
+      case Proof.Own own -> own.roles().equals(ADMINISTRATOR);
+      case Proof.OverGroups _ -> false;
+      case Proof.Borrowed _ -> true;
+    };
   }
 
   /** For the help desk's page, whose answers go by the rights of the {@link #caller}. */
@@ -158,6 +227,7 @@ public final class AdminSessions {
     return switch (proofOf(request.bearerToken())
         .orElseThrow(() -> refusal(request, NEEDS_SIGN_IN))) {
       case Proof.Own own -> own.caller();
+      case Proof.OverGroups own -> own.caller();
       case Proof.Borrowed _ ->
           throw new HttpRefusal(
               409,
@@ -175,12 +245,19 @@ public final class AdminSessions {
   }
 
   private boolean isOfEarlierRun(Proof proof) {
-    return proof instanceof Proof.Own own && !server.security().equals(Optional.of(own.run()));
+    return switch (proof) {
+      case Proof.Own own -> !server.security().equals(Optional.of(own.run()));
+      case Proof.OverGroups own -> !server.security().equals(Optional.of(own.run()));
+      case Proof.Borrowed _ -> false;
+    };
   }
 
   private boolean holds(Proof proof) {
     return switch (proof) {
       case Proof.Own own -> own.run().holdsSince(own.caller(), own.roles(), own.tenure());
+      case Proof.OverGroups own ->
+          own.run().readAccess(own.caller()).rights().standing() == Standing.GOOD
+              && own.tenure().isUnbroken(own.directory());
       case Proof.Borrowed borrowed -> guarantors.holds(borrowed.guarantee());
     };
   }

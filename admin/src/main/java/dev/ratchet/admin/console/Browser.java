@@ -9,6 +9,7 @@ import dev.ratchet.admin.api.Messages.AttributeView;
 import dev.ratchet.admin.api.Messages.Children;
 import dev.ratchet.admin.api.Messages.EntryView;
 import dev.ratchet.admin.api.Messages.StampView;
+import dev.ratchet.admin.desk.NameSearch;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.dynamic.DynamicGroups;

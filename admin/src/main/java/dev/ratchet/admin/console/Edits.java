@@ -7,6 +7,7 @@ import com.unboundid.ldif.LDIFReader;
 import dev.ratchet.admin.api.Messages.Change;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Messages.Settlement;
+import dev.ratchet.admin.desk.PlainRefusal;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
@@ -60,7 +61,11 @@ public record Edits(Directory directory, OperatorWrites writes) {
         settlement.newDn().isEmpty()
             ? new ParsedWrite.Delete(entry.dn())
             : move(entry, settlement.newDn());
-    return note(writes.write(update, WriteOptions.ifUnchanged(found.entries())));
+    WriteResult result = writes.write(update, WriteOptions.ifUnchanged(found.entries()));
+    if (!result.saved()) {
+      throw new HttpRefusal(409, PlainRefusal.of(result));
+    }
+    return note(result);
   }
 
   private static ParsedWrite move(Entry entry, String newDn) {

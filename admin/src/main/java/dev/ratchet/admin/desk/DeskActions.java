@@ -8,8 +8,9 @@ import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.reconcile.write.OperatorWrites;
-import dev.ratchet.reconcile.write.Undeletes;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.hashing.Passwords;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.LockEdits;
 import dev.ratchet.write.request.Mod;
@@ -18,6 +19,7 @@ import dev.ratchet.write.request.WriteOptions;
 import dev.ratchet.write.request.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -37,7 +39,34 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
           ResultCode.UNAVAILABLE,
           ResultCode.ASSERTION_FAILED);
 
+  private static final Mod BAR = Mod.replace(Types.NS_ACCOUNT_LOCK, "TRUE");
+  private static final Mod UNBAR =
+      new Mod(Mod.Kind.REPLACE, Types.NS_ACCOUNT_LOCK.attr(), List.of());
+
+  /** The kinds of action whose writes the user has the right to make. */
+  static List<String> offered(Entry account, DeskView view) {
+    if (view.isDeleted(account)) {
+      return view.mayWrite(new ParsedWrite.Undelete(account.dn(), account.id()), account)
+          ? List.of("undelete")
+          : List.of();
+    }
+    List<Mod> lifts = lifts(account);
+    return Stream.of(
+            Map.entry("unlock", List.of(LockEdits.lift())),
+            Map.entry("reset", resetTo("any")),
+            Map.entry("disable", List.of(BAR)),
+            Map.entry("enable", lifts.isEmpty() ? List.of(UNBAR) : lifts))
+        .filter(
+            each -> view.mayWrite(new ParsedWrite.Modify(account.dn(), each.getValue()), account))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   public Desk.Done take(Desk.Action action) {
+    if (action.kind().equals("join") || action.kind().equals("leave")) {
+      return regroup(
+          view.member(action.id()), view.group(action.group()), action.kind().equals("join"));
+    }
     Entry account = view.account(action.id());
     if (view.isDeleted(account) != action.kind().equals("undelete")) {
       throw new HttpRefusal(
@@ -49,8 +78,6 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
       case "enable" -> enable(asShown(account, action));
       case "reset" -> reset(asShown(account, action));
       case "undelete" -> undelete(account);
-      case "join", "leave" ->
-          regroup(account, view.group(action.group()), action.kind().equals("join"));
       default -> throw HttpRefusal.badRequest("there is no action " + action.kind());
     };
   }
@@ -72,7 +99,7 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
    * to where that is judged, so that the two have one order. No bar depends on another server.
    */
   private Desk.Done disable(Entry account) {
-    List<Mod> bar = List.of(Mod.replace(Types.NS_ACCOUNT_LOCK, "TRUE"));
+    List<Mod> bar = List.of(BAR);
     if (Bars.disabled(account)) {
       WriteResult result = writeUnlessChanged(account, bar, _ -> {});
       if (!UNSETTLED.contains(result.code())) {
@@ -103,20 +130,26 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
   }
 
   /**
-   * Lifts each kind of disable that the account has here, and so none that another site has made
-   * unseen. Fails if anything else still keeps the account out.
+   * Of each kind of disable that the account has here, and so of none that another site has made
+   * unseen.
    */
-  private Desk.Done enable(Entry account) {
+  private static List<Mod> lifts(Entry account) {
     List<Mod> lifts = new ArrayList<>();
     if (account.values(Types.NS_ACCOUNT_LOCK.attr()).stream().anyMatch(Bars::isTrue)) {
-      lifts.add(new Mod(Mod.Kind.REPLACE, Types.NS_ACCOUNT_LOCK.attr(), List.of()));
+      lifts.add(UNBAR);
     }
     if (Bars.isPermanent(Account.lock(account))) {
       lifts.add(LockEdits.lift());
     }
+    return lifts;
+  }
+
+  /** Fails if anything else still keeps the account out. */
+  private Desk.Done enable(Entry account) {
+    List<Mod> lifts = lifts(account);
     Desk.Done done =
         lifts.isEmpty()
-            ? new Desk.Done("It was not disabled.", "")
+            ? new Desk.Done("It was not disabled.")
             : done(writeInSameState(account, lifts), "Enabled.");
     if (view.directory().get(account.id()) instanceof Entry now
         && view.security().isClosed(DeskView.usualWay(now), now)) {
@@ -132,16 +165,28 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
   }
 
   /** The help desk knows the new password, so its owner has to change it. */
+  private static List<Mod> resetTo(String password) {
+    return List.of(
+        Mod.replace(Types.USER_PASSWORD, password), Mod.replace(Types.PWD_RESET, "TRUE"));
+  }
+
+  /** Another write may follow at once, so only the hash tells that the state is this one's. */
   private Desk.Done reset(Entry account) {
-    String password =
-        new String(writes.security().writes().choosePassword(account.toString()), UTF_8);
-    List<Mod> mods =
-        List.of(Mod.replace(Types.USER_PASSWORD, password), Mod.replace(Types.PWD_RESET, "TRUE"));
+    byte[] chosen = writes.security().writes().choosePassword(account.toString());
+    String password = new String(chosen, UTF_8);
     Desk.Done done =
         done(
-            writeInSameState(account, mods),
+            writeInSameState(account, resetTo(password)),
             "It must be changed at the next sign-in. The new password is");
-    return new Desk.Done(done.message(), password);
+    if (view.directory().get(account.id()) instanceof Entry now
+        && Account.passwords(now).stream()
+            .limit(1)
+            .anyMatch(hash -> Passwords.matches(hash, chosen))) {
+      return new Desk.Done(done.message(), password, DeskView.passwordState(now));
+    }
+    throw new HttpRefusal(
+        409,
+        "Someone changed the account just after your reset, so there is no password to show. See its history.");
   }
 
   private WriteResult writeInSameState(Entry account, List<Mod> mods) {
@@ -188,19 +233,41 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
               ? "Not done: that group's memberURL decides who is in it."
               : "That group takes only accounts that have a uid.");
     }
-    Desk.Found shown = view.found(group);
-    Desk.Done done =
-        save(
-            new ParsedWrite.Modify(group.dn(), mods),
-            unlessRenamed(account, group),
-            (joins ? "Added to " : "Removed from ") + shown.name() + ".");
+    if (!view.access().attribute(account, Types.UID)
+        && mods.stream().anyMatch(mod -> mod.attr().type().equals(Types.MEMBER_UID))) {
+      throw new HttpRefusal(409, "Not done: that group goes by the uid, which is hidden from you.");
+    }
+    Desk.Done done = editMembers(group, mods, unlessRenamed(account, group));
     if (!joins
         && group.hasUrls()
         && view.directory().get(account.id()) instanceof Entry now
-        && view.groupsOf(now).contains(shown)) {
+        && view.groupsOf(now).stream()
+            .anyMatch(each -> each.id().equals(Long.toString(group.id())))) {
       throw new HttpRefusal(409, "The account is still in that group, whose memberURL finds it.");
     }
     return done;
+  }
+
+  /** For a value that names no entry. */
+  public Desk.Done remove(Desk.Removal removal) {
+    Entry group = view.group(removal.group());
+    AttributeType type =
+        view.memberTypes(group).stream()
+            .filter(each -> each.name().equals(removal.attribute()))
+            .findAny()
+            .orElseThrow(() -> HttpRefusal.badRequest("That group has no such members."));
+    Mod mod = new Mod(Mod.Kind.DELETE, type.attr(), List.of(removal.value().getBytes(UTF_8)));
+    return editMembers(
+        group, List.of(mod), WriteOptions.NONE.unlessRenamed(Map.of(group.id(), group.dn())));
+  }
+
+  private Desk.Done editMembers(Entry group, List<Mod> mods, WriteOptions options) {
+    boolean adds = mods.getFirst().kind() == Mod.Kind.ADD;
+    WriteResult result = writes.write(new ParsedWrite.Modify(group.dn(), mods), options);
+    if (!adds && result.code().equals(ResultCode.OBJECT_CLASS_VIOLATION)) {
+      throw new HttpRefusal(409, "Not done: this group must keep one member. Add another first.");
+    }
+    return done(result, (adds ? "Added to " : "Removed from ") + view.name(group) + ".");
   }
 
   private static WriteOptions unlessRenamed(Entry... entries) {
@@ -214,10 +281,8 @@ public record DeskActions(DeskView view, OperatorWrites writes) {
 
   private static Desk.Done done(WriteResult result, String outcome) {
     if (!result.saved()) {
-      throw new HttpRefusal(
-          409,
-          (result.isUnsure() ? "Not confirmed: " : "Not done: ") + Undeletes.explain(result) + ".");
+      throw new HttpRefusal(409, PlainRefusal.of(result));
     }
-    return new Desk.Done(outcome, "");
+    return new Desk.Done(outcome);
   }
 }

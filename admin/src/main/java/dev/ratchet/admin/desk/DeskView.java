@@ -3,7 +3,6 @@ package dev.ratchet.admin.desk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.admin.api.Desk;
-import dev.ratchet.admin.console.NameSearch;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Attribute;
@@ -17,6 +16,7 @@ import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.history.ShownChange;
+import dev.ratchet.platform.Wording;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -28,8 +28,12 @@ import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Account;
 import dev.ratchet.security.policy.BarMark;
 import dev.ratchet.security.signin.Way;
+import dev.ratchet.state.AttributeState;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.write.request.Mod;
+import dev.ratchet.write.request.ParsedWrite;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -41,6 +45,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,16 +55,28 @@ import org.jspecify.annotations.Nullable;
  * read them.
  */
 public record DeskView(Directory directory, Security security, ReadAccess access) {
-  private static final int MAX_FOUND = 50;
+  static final int MAX_FOUND = 50;
   private static final int MAX_EXAMINED = 200_000;
   private static final List<String> DETAILS =
       List.of("uid", "mail", "title", "ou", "employeeNumber", "telephoneNumber", "mobile");
 
-  private static final List<AttributeType> MEMBERS =
+  private static final List<String> TELLING = List.of("title", "ou", "employeeNumber", "mail");
+
+  static final List<AttributeType> MEMBERS =
       List.of(Types.MEMBER, Types.UNIQUE_MEMBER, Types.MEMBER_UID);
 
+  /** Those that they look after. Someone who has only groups finds all that can join one. */
   public Desk.Results findAccounts(String text) {
-    return find(text, entry -> isAccount(entry) && looksAfter(entry));
+    return access.rights().grants().looksAfterAny()
+        ? find(text, entry -> isAccount(entry) && looksAfter(entry))
+        : findCandidates(text);
+  }
+
+  /** The accounts that they may read. That an entry has a password is no part of that. */
+  public Desk.Results findCandidates(String text) {
+    return find(
+        text,
+        entry -> entry.showsAsAccount() && !Account.isOfGroupClass(entry) && access.entry(entry));
   }
 
   private static boolean isAccount(Entry entry) {
@@ -117,6 +134,10 @@ public record DeskView(Directory directory, Security security, ReadAccess access
   }
 
   public Desk.Person person(String id) {
+    return person(id, "");
+  }
+
+  public Desk.Person person(String id, String doubt) {
     Entry entry = account(id);
     List<Desk.Detail> details =
         DETAILS.stream()
@@ -131,7 +152,10 @@ public record DeskView(Directory directory, Security security, ReadAccess access
             true,
             List.of(),
             List.of(),
-            "")
+            "",
+            "",
+            DeskActions.offered(entry, this),
+            doubt)
         : new Desk.Person(
             found(entry),
             details,
@@ -139,7 +163,34 @@ public record DeskView(Directory directory, Security security, ReadAccess access
             security.staysClosed(usualWay(entry), entry),
             security.wrongPasswords(entry),
             groupsOf(entry),
-            state(entry));
+            state(entry),
+            passwordState(entry),
+            DeskActions.offered(entry, this),
+            doubt);
+  }
+
+  /** Two sites can give two passwords one version, but not one stamp. */
+  static String passwordState(Entry account) {
+    return Integer.toHexString(
+        Objects.hash(
+            Account.passwordVersion(account),
+            account.state().attribute(Types.USER_PASSWORD.name())
+                    instanceof AttributeState.Whole whole
+                ? whole.stamp()
+                : null));
+  }
+
+  boolean mayWrite(ParsedWrite update, Entry target) {
+    return security.writes().hasRightTo(update, target, access);
+  }
+
+  /** Whether they may add a member in the way that the page does. */
+  boolean editsMembers(Entry group) {
+    return access.entry(group)
+        && memberTypes(group).stream()
+            .limit(1)
+            .map(type -> new Mod(Mod.Kind.ADD, type.attr(), List.of(group.dnBytes())))
+            .anyMatch(mod -> mayWrite(new ParsedWrite.Modify(group.dn(), List.of(mod)), group));
   }
 
   static String state(Entry account) {
@@ -187,7 +238,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
             : Stream.empty());
   }
 
-  private static Filter.Equal term(AttributeType type, byte[] value) {
+  static Filter.Equal term(AttributeType type, byte[] value) {
     return new Filter.Equal(type.attr(), value, type.prepare(value), null);
   }
 
@@ -212,10 +263,18 @@ public record DeskView(Directory directory, Security security, ReadAccess access
     return List.copyOf(values);
   }
 
-  /** The attributes in which its classes let an entry have members. */
+  /**
+   * The attributes in which an entry keeps members: first those that its classes name, and then any
+   * other that it has, as an extensibleObject may.
+   */
   List<AttributeType> memberTypes(Entry entry) {
-    return MEMBERS.stream()
-        .filter(type -> classes(entry).anyMatch(each -> each.allows(type)))
+    return Stream.concat(
+            MEMBERS.stream()
+                .filter(type -> classes(entry).anyMatch(each -> each.allowed().contains(type))),
+            MEMBERS.stream()
+                .filter(type ->
+                    entry.row().hasMembers(Objects.requireNonNull(MemberKind.of(type.name())))))
+        .distinct()
         .toList();
   }
 
@@ -271,6 +330,14 @@ public record DeskView(Directory directory, Security security, ReadAccess access
     return entry;
   }
 
+  /** Any entry that they may read can join or leave a group, as over LDAP. */
+  Entry member(String id) {
+    if (directory.get(key(id)) instanceof Entry entry && access.entry(entry)) {
+      return entry;
+    }
+    throw new HttpRefusal(404, "There is no such account. It may just have been deleted.");
+  }
+
   Entry group(String id) {
     if (directory.get(key(id)) instanceof Entry group
         && access.entry(group)
@@ -319,12 +386,26 @@ public record DeskView(Directory directory, Security security, ReadAccess access
   }
 
   Desk.Found found(Entry entry) {
-    String name = text(entry, "cn");
     return new Desk.Found(
         Long.toString(entry.id()),
         entry.toString(),
-        name.isEmpty() ? entry.dn().rdn().toString() : name,
-        isDeleted(entry));
+        name(entry),
+        isDeleted(entry),
+        Stream.concat(whenDeleted(entry).stream(), TELLING.stream().map(name -> text(entry, name)))
+            .filter(text -> !text.isEmpty())
+            .collect(Collectors.joining(" · ")),
+        !isDeleted(entry) && editsMembers(entry));
+  }
+
+  String name(Entry entry) {
+    String name = text(entry, "cn");
+    return name.isEmpty() ? entry.dn().rdn().toString() : name;
+  }
+
+  private Optional<String> whenDeleted(Entry entry) {
+    return Optional.ofNullable(isDeleted(entry) ? Tombstone.of(directory, entry.id()) : null)
+        .flatMap(kept -> kept.deletions().stream().findFirst())
+        .map(first -> "Deleted " + Wording.time(Instant.ofEpochMilli(first.stamp().timeMillis())));
   }
 
   private String text(Entry entry, String name) {
@@ -334,7 +415,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
         : "";
   }
 
-  private Cursor search(Filter filter, Access test) {
+  Cursor search(Filter filter, Access test) {
     return directory.search(
         Objects.requireNonNull(directory.get(EntryId.BASE)), Scope.SUBTREE, filter, test);
   }

@@ -27,15 +27,18 @@
 /** @typedef {{name: string, values: string[], count: number, more: boolean}} AttributeView */
 /** @typedef {{what: string, version: number, timeMillis: number, run: string, usn: number}} StampView */
 /** @typedef {{dn: string, attributes: AttributeView[], stamps: StampView[], children: Children}} EntryView */
-/** @typedef {{id: string, dn: string, name: string, deleted: boolean}} Found */
+/** @typedef {{id: string, dn: string, name: string, deleted: boolean, about: string, editable: boolean}} Found */
 /** @typedef {{entries: Found[], more: boolean}} Results */
-/** @typedef {{entry: Found, details: {name: string, value: string}[], obstacles: string[], wrongPasswords: {address: string, lastMillis: number}[], groups: Found[], state: string}} Person */
+/** @typedef {{entry: Found, details: {name: string, value: string}[], obstacles: string[], wrongPasswords: {address: string, lastMillis: number}[], groups: Found[], state: string, passwordState: string, actions: string[], doubt: string}} Person */
+/** @typedef {{id: string, name: string, attribute: string, value: string}} GroupMember */
+/** @typedef {{entry: Found, members: GroupMember[], tooLarge: boolean, dynamic: boolean, doubt: string}} Group */
+/** @typedef {{message: string, password: string, passwordState: string}} Done */
 /** @typedef {{name: string, oldValues: string[], newValues: string[], note: string}} ChangedValues */
 /** @typedef {{time: string, author: string, proxy: string, command: string, server: string, operation: string, oldDn: string, newDn: string, attributes: ChangedValues[]}} ShownChange */
 /**
  * The answer at each path below `api/`.
  * @typedef {{
- *   "sign-in": {token: string, server: string, administrator: boolean},
+ *   "sign-in": {token: string, server: string, administrator: boolean, overAccounts: boolean, overGroups: boolean},
  *   "sign-out": unknown,
  *   cluster: Cluster,
  *   events: {events: LogEvent[]},
@@ -48,9 +51,13 @@
  *   "desk/accounts": Results,
  *   "desk/deleted": Results,
  *   "desk/groups": Results,
+ *   "desk/candidates": Results,
+ *   "desk/own-groups": Results,
+ *   "desk/group": Group,
  *   "desk/person": Person,
  *   "desk/history": {changes: ShownChange[], gaps: string[], next: string},
- *   "desk/action": {message: string, password: string},
+ *   "desk/action": Done,
+ *   "desk/removal": Done,
  * }} Answers
  */
 

@@ -3,8 +3,9 @@
 /** @import { Redraw } from "./page.js" */
 import { conflictsView } from "./conflicts.js";
 import { entriesView } from "./entries.js";
+import { groupsView, groupView } from "./groups.js";
 import { mapView } from "./map.js";
-import { api, el, number, part, showError } from "./page.js";
+import { api, el, may, number, part, showError } from "./page.js";
 import { peopleView } from "./people.js";
 import { personView } from "./person.js";
 import { timelineView } from "./timeline.js";
@@ -21,16 +22,25 @@ const VIEWS = {
   entries: entriesView,
   people: peopleView,
   person: personView,
+  groups: groupsView,
+  group: groupView,
 };
-/** The views that are also for those who are no administrators. */
-const DESK = ["people", "person"];
+/**
+ * The link that stands for a view which has none of its own.
+ * @type {Record<string, string>}
+ */
+const LINKS = { person: "people", group: "groups" };
 
 const main = part("main", HTMLElement);
 const form = part("#sign-in", HTMLFormElement);
 const summary = part("#summary", HTMLElement);
 const outage = part("#outage", HTMLElement);
 const isSignedIn = () => sessionStorage.getItem("token") !== null;
-const isAdministrator = () => sessionStorage.getItem("administrator") !== "false";
+const allowedViews = () => [
+  ...(may("administrator") ? ["map", "timeline", "conflicts", "entries"] : []),
+  ...(may("overAccounts") ? ["people", "person"] : []),
+  ...(may("overGroups") ? ["groups", "group"] : []),
+];
 /** @type {Cluster | undefined} */
 let cluster;
 /**
@@ -44,7 +54,7 @@ async function navigate() {
   form.hidden = signedIn;
   part("nav", HTMLElement).hidden = !signedIn;
   const [asked, argument = ""] = location.hash.slice(1).split("/");
-  const allowed = isAdministrator() ? Object.keys(VIEWS) : DESK;
+  const allowed = allowedViews();
   const name = allowed.includes(asked) ? asked : allowed[0];
   const container = document.createElement("div");
   container.id = name;
@@ -60,7 +70,7 @@ async function navigate() {
   part("#own-name", HTMLElement).textContent = sessionStorage.getItem("server");
   for (const link of document.querySelectorAll("nav a")) {
     const view = link.getAttribute("href")?.slice(1) ?? "";
-    link.ariaCurrent = view === name.replace("person", "people") ? "page" : null;
+    link.ariaCurrent = view === (LINKS[name] ?? name) ? "page" : null;
     link.toggleAttribute("hidden", !allowed.includes(view));
   }
   const draw = await VIEWS[name](container, decodeURIComponent(argument));
@@ -92,7 +102,7 @@ function showOutage(error) {
 }
 
 async function refresh() {
-  if (!isAdministrator()) return showOutage();
+  if (!may("administrator")) return showOutage();
   const report = await api("cluster", { patienceMillis: REPORT_PATIENCE_MILLIS }).catch(
     (/** @type {Error} */ error) => error,
   );
@@ -121,7 +131,9 @@ form.addEventListener("submit", async (event) => {
   const session = await api("sign-in", { body: Object.fromEntries(new FormData(form)) });
   sessionStorage.setItem("token", session.token);
   sessionStorage.setItem("server", session.server);
-  sessionStorage.setItem("administrator", String(session.administrator));
+  for (const right of /** @type {const} */ (["administrator", "overAccounts", "overGroups"])) {
+    sessionStorage.setItem(right, String(session[right]));
+  }
   form.reset();
   await navigate();
 });
@@ -150,5 +162,7 @@ document.addEventListener("visibilitychange", () => {
 });
 addEventListener("hashchange", navigate);
 addEventListener("resize", () => cluster && redraw?.(cluster));
+part("footer", HTMLElement).textContent =
+  `Times are those of this device: ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`;
 navigate();
 setTimeout(poll, POLL_MILLIS);

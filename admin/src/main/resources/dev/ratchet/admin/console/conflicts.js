@@ -1,6 +1,6 @@
 // What partitions left for a person to decide, each with the ways to settle it.
 /** @import { Conflict } from "./answers.js" */
-import { api, card, el, entryLink, muted, showError, table } from "./page.js";
+import { api, card, el, entryLink, muted, showError, table, withLocalTimes } from "./page.js";
 
 /** Finding clashing numbers reads a whole index, so the list takes at most a tenth of the time. */
 const REST_PER_WORK = 9;
@@ -38,7 +38,7 @@ export async function conflictsView(container) {
   const row = (conflict) => [
     el("span", { className: "badge" }, conflict.kind),
     entryLink(conflict.dn),
-    conflict.detail,
+    withLocalTimes(conflict.detail),
     el(
       "span",
       { className: "actions" },

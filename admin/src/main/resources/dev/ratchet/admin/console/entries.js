@@ -1,6 +1,6 @@
 // The entry browser: search, the way up and down the tree, values and stamps.
 /** @import { AttributeView, Children } from "./answers.js" */
-import { api, card, el, entryLink, muted, number, table, time } from "./page.js";
+import { api, card, el, entryLink, muted, number, table, time, withLocalTime } from "./page.js";
 
 const LINKING = new Set(["member", "uniquemember", "memberof", "manager", "owner", "seealso"]);
 
@@ -79,7 +79,8 @@ function entries(first, fetchPage, label) {
  */
 function values(dn, first) {
   /** @param {string} value */
-  const show = (value) => (LINKING.has(first.name.toLowerCase()) ? entryLink(value) : value);
+  const show = (value) =>
+    LINKING.has(first.name.toLowerCase()) ? entryLink(value) : withLocalTime(value);
   /**
    * Passwords, and binary values of one size, read alike, so each text is counted.
    * @param {AttributeView} answer

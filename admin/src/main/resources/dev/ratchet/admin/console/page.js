@@ -36,7 +36,17 @@ export function el(tag, properties, ...children) {
  */
 export function table(headings, rows) {
   /** @type {(tag: "th" | "td", cells: Content[]) => HTMLElement} */
-  const row = (tag, cells) => el("tr", {}, ...cells.map((cell) => el(tag, {}, cell)));
+  const row = (tag, cells) =>
+    el(
+      "tr",
+      {},
+      ...cells.map((content, column) => {
+        const cell = el(tag, {}, content);
+        // A phone has no room for columns, and shows each cell behind its heading.
+        cell.dataset.heading = headings[column];
+        return cell;
+      }),
+    );
   return el(
     "table",
     {},
@@ -64,6 +74,34 @@ export const number = (n) => n.toLocaleString("en-US");
 /** @param {number} millis */
 export const time = (millis) => new Date(millis).toLocaleString("sv-SE");
 
+/**
+ * The server writes the times in its sentences in UTC.
+ * @param {string} text
+ */
+export const withLocalTimes = (text) =>
+  text.replace(/\b\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g, (utc) => {
+    const millis = Date.parse(utc);
+    return Number.isNaN(millis) ? utc : time(millis);
+  });
+
+/**
+ * A value that is an LDAP time in UTC is followed by the local time.
+ * @param {string} value
+ */
+export function withLocalTime(value) {
+  const parts = value.match(/^([12]\d{3})(\d\d)(\d\d)(\d\d)(\d\d)(\d\d)(?:\.\d+)?Z$/);
+  const millis = parts
+    ? Date.parse(`${parts.slice(1, 4).join("-")}T${parts.slice(4).join(":")}Z`)
+    : Number.NaN;
+  return Number.isNaN(millis) ? value : `${value} (${time(millis)})`;
+}
+
+/**
+ * What the sign-in said of the user. It only chooses what is offered: the server judges each request.
+ * @param {"administrator" | "overAccounts" | "overGroups"} right
+ */
+export const may = (right) => sessionStorage.getItem(right) !== "false";
+
 /** @param {number} seconds */
 export function duration(seconds) {
   if (seconds < 120) return `${Math.max(0, Math.round(seconds))} s`;
@@ -73,12 +111,12 @@ export function duration(seconds) {
 }
 
 /**
- * Replaces peer addresses in a text with the servers' names.
+ * Replaces peer addresses in a text with the servers' names, and its times with local ones.
  * @param {Cluster} cluster
  * @param {string} text
  */
 export function withNames(cluster, text) {
-  return text.replace(
+  return withLocalTimes(text).replace(
     /(\[[\w:.%]+]|[\w.-]+):\d+/g,
     (address) => cluster.servers.find((s) => s.server.address === address)?.server.name ?? address,
   );
@@ -109,7 +147,7 @@ export function entryLink(dn, text = dn) {
 /** @param {Error} [error] */
 export function showError(error) {
   const banner = part("#error", HTMLElement);
-  banner.textContent = error?.message ?? "";
+  banner.textContent = withLocalTimes(error?.message ?? "");
   banner.hidden = !error;
 }
 

@@ -1,6 +1,6 @@
 // The help desk's search. Its text is part of the address, so going back shows the results again.
 /** @import { Found, Results } from "./answers.js" */
-import { api, card, el, muted } from "./page.js";
+import { api, card, el, muted, withLocalTimes } from "./page.js";
 
 /**
  * @param {string} label
@@ -29,7 +29,13 @@ export function searchForm(label, value, find) {
  */
 export function resultList({ entries, more }, show) {
   const items = entries.map((entry) =>
-    el("li", {}, show(entry), el("div", { className: "muted" }, entry.dn)),
+    el(
+      "li",
+      {},
+      show(entry),
+      entry.about !== "" && el("div", {}, withLocalTimes(entry.about)),
+      el("div", { className: "muted" }, entry.dn),
+    ),
   );
   return el(
     "div",

@@ -1,7 +1,11 @@
 // One account as the help desk sees it: why it cannot sign in, its groups and its history.
-/** @import { Found, Person, ShownChange } from "./answers.js" */
-import { api, card, el, muted, time } from "./page.js";
+/** @import { Done, Found, Person, ShownChange } from "./answers.js" */
+import { doubtNote, outcomeLine } from "./outcome.js";
+import { api, card, el, may, muted, time, withLocalTime, withLocalTimes } from "./page.js";
 import { resultList, searchForm } from "./people.js";
+
+const CHECK_MILLIS = 2000;
+const CHECK_PATIENCE_MILLIS = 10_000;
 
 /** @typedef {(label: string, kind: string, more?: {group?: Found, question?: string}) => HTMLElement} Offer */
 
@@ -10,8 +14,8 @@ function changeItem(change) {
   const lines = [
     change.oldDn && `was ${change.oldDn}`,
     ...change.attributes.flatMap(({ name, oldValues, newValues, note }) => [
-      ...oldValues.map((value) => `− ${name}: ${value}`),
-      ...newValues.map((value) => `+ ${name}: ${value}`),
+      ...oldValues.map((value) => `− ${name}: ${withLocalTime(value)}`),
+      ...newValues.map((value) => `+ ${name}: ${withLocalTime(value)}`),
       note && `${name} (${note})`,
     ]),
   ];
@@ -43,7 +47,7 @@ function historyCard(id) {
             "div",
             {},
             !list.firstChild && muted("No changes."),
-            gaps.map(muted),
+            gaps.map(withLocalTimes).map(muted),
             next !== "" && older,
           ),
         );
@@ -58,29 +62,39 @@ function historyCard(id) {
  * @param {Person} person
  * @param {Offer} offer
  */
-function accountCard({ entry, details, obstacles, wrongPasswords }, offer) {
-  const actions = entry.deleted
-    ? [offer("Undelete", "undelete", { question: `Bring ${entry.name} back?` })]
-    : [
-        offer("Unlock", "unlock"),
-        offer("Reset password", "reset", { question: `Give ${entry.name} a new password?` }),
-        offer("Disable", "disable", { question: `Stop ${entry.name} from signing in?` }),
-        offer("Enable", "enable"),
-      ];
+function accountCard({ entry, details, obstacles, wrongPasswords, actions, doubt }, offer) {
+  /** @type {Record<string, [label: string, question?: string]>} */
+  const words = {
+    unlock: ["Unlock"],
+    reset: ["Reset password", `Give ${entry.name} a new password?`],
+    disable: ["Disable", `Stop ${entry.name} from signing in?`],
+    enable: ["Enable"],
+    undelete: ["Undelete", `Bring ${entry.name} back?`],
+  };
+  const buttons = actions.map((kind) => offer(words[kind][0], kind, { question: words[kind][1] }));
   return card(
     entry.name,
     muted(entry.dn),
+    entry.deleted && muted(withLocalTimes(entry.about)),
     el(
       "dl",
       {},
       details.flatMap(({ name, value }) => [el("dt", {}, name), el("dd", {}, value)]),
     ),
-    obstacles.map((text) => el("p", { className: "WARNING" }, text)),
-    !obstacles.length && el("p", {}, "Nothing keeps this account from signing in."),
+    doubtNote(doubt),
+    obstacles.map((text) => el("p", { className: "WARNING" }, withLocalTimes(text))),
+    !obstacles.length &&
+      el(
+        "p",
+        {},
+        doubt
+          ? "This server knows of nothing that bars it."
+          : "Nothing keeps this account from signing in.",
+      ),
     wrongPasswords.map(({ address, lastMillis }) =>
       muted(`A wrong password came from ${address} at ${time(lastMillis)}.`),
     ),
-    el("div", { className: "actions" }, actions),
+    el("div", { className: "actions" }, buttons),
   );
 }
 
@@ -93,17 +107,19 @@ function groupsCard(groups, offer) {
   const form = searchForm("A group to add", "", async (text) => {
     const results = await api("desk/groups", { query: { text } });
     found.replaceChildren(
-      resultList(results, (group) => [offer("Add", "join", { group }), ` ${group.name}`]),
+      resultList(results, (group) => [
+        group.editable && offer("Add", "join", { group }),
+        ` ${group.name}`,
+      ]),
     );
   });
   return card(
     "Groups",
     resultList({ entries: groups, more: false }, (group) => [
-      offer("Remove", "leave", { group }),
+      group.editable && offer("Remove", "leave", { group }),
       ` ${group.name}`,
     ]),
-    form,
-    found,
+    may("overGroups") && [form, found],
   );
 }
 
@@ -114,13 +130,47 @@ function groupsCard(groups, offer) {
  */
 export async function personView(container, id) {
   const cards = el("div", {});
-  const outcome = el("p", { id: "outcome", role: "status" });
-  const lastPassword = el("p", {});
+  const lastPassword = el("p", { role: "status" });
+  const unchecked = el("span", { className: "WARNING" });
   let state = "";
-  container.replaceChildren(lastPassword, cards, outcome);
+  /**
+   * The reset whose password is on the page.
+   * @type {Done | undefined}
+   */
+  let reset;
+  /**
+   * Takes the password off the page once the account has another, and says so if that is not known.
+   * @param {Done | undefined} asked the reset that was shown when the server was asked
+   * @param {Person | Error} answer
+   */
+  const checkPassword = (asked, answer) => {
+    if (!reset || asked !== reset) return false;
+    if (!(answer instanceof Error) && answer.passwordState !== reset.passwordState) {
+      reset = undefined;
+      lastPassword.replaceChildren();
+      outcome.refuse("The password that you set has since been replaced, and no longer works.");
+      return true;
+    }
+    const doubt = answer instanceof Error ? answer.message : answer.doubt;
+    unchecked.textContent = doubt && ` Someone may have replaced it. ${doubt}`;
+    container.classList.toggle("unchecked", doubt !== "");
+    return false;
+  };
+  /** @param {Done} own */
+  const watch = async (own) => {
+    if (reset !== own || !container.isConnected) return;
+    const answer = await api("desk/person", {
+      query: { id },
+      patienceMillis: CHECK_PATIENCE_MILLIS,
+    }).catch((/** @type {Error} */ error) => error);
+    if (checkPassword(own, answer)) await draw();
+    else setTimeout(watch, CHECK_MILLIS, own);
+  };
   const draw = async () => {
+    const asked = reset;
     const person = await api("desk/person", { query: { id } });
     state = person.state;
+    checkPassword(asked, person);
     cards.replaceChildren(
       el(
         "div",
@@ -131,21 +181,24 @@ export async function personView(container, id) {
       ),
     );
   };
+  const outcome = outcomeLine(cards, draw);
+  container.replaceChildren(lastPassword, cards, outcome.line);
   /** @param {{kind: string, group: string}} action */
-  const take = async (action) => {
-    cards.inert = true;
-    outcome.className = "";
-    outcome.textContent = "Working…";
-    try {
-      const { message, password } = await api("desk/action", { body: { id, state, ...action } });
-      if (password) lastPassword.replaceChildren("You set the password ", el("code", {}, password));
-      outcome.replaceChildren(message, " ", el("code", {}, password));
-    } catch (error) {
-      outcome.className = "refused";
-      outcome.textContent = /** @type {Error} */ (error).message;
-    }
-    await draw().finally(() => cards.removeAttribute("inert"));
-  };
+  const take = (action) =>
+    outcome.take(async () => {
+      const done = await api("desk/action", { body: { id, state, ...action } });
+      if (done.password) {
+        reset = done;
+        unchecked.replaceChildren();
+        lastPassword.replaceChildren(
+          "You set the password ",
+          el("code", {}, done.password),
+          unchecked,
+        );
+        setTimeout(watch, CHECK_MILLIS, done);
+      }
+      return done;
+    });
   /** @type {Offer} */
   const offer = (label, kind, { group, question } = {}) =>
     el(

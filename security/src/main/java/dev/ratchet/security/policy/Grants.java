@@ -62,6 +62,10 @@ public record Grants(List<Rule> rules, Set<Long> readRules) {
         .anyMatch(rule -> Role.OVER_ACCOUNTS.contains(rule.role()) && rule.covers(target));
   }
 
+  public boolean looksAfterAny() {
+    return Role.OVER_ACCOUNTS.stream().anyMatch(this::has);
+  }
+
   /** Whether it is a service account, and has no role that a person might hold. */
   boolean onlyServes() {
     return !rules.isEmpty() && rules.stream().allMatch(rule -> rule.role().isOfService());

@@ -29,7 +29,7 @@ public enum Role {
   /** A reader that may also act for accounts, with their rights. */
   PROXY("proxy");
 
-  /** Those whose holders may use the help desk's page. */
+  /** Those whose holders see accounts on the help desk's page. */
   public static final Set<Role> OVER_ACCOUNTS =
       Set.of(ADMINISTRATOR, SUBTREE_ADMINISTRATOR, HELP_DESK, PERSONNEL);
 

@@ -1,4 +1,4 @@
-package dev.ratchet.admin.console;
+package dev.ratchet.admin.desk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package dev.ratchet.admin.console;
+package dev.ratchet.admin.desk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
