@@ -154,7 +154,7 @@ final class Routes implements HttpPort.Handler {
       return answer;
     }
     return switch (route) {
-      case "GET /api/status" -> replicas.report();
+      case "GET /api/status" -> replicas.report(readiness.obstacle());
       case "GET /api/roster" -> replicas.roster();
       case "GET /api/events" -> replicas.events();
       case "GET /api/cluster" -> survey();
@@ -277,9 +277,7 @@ final class Routes implements HttpPort.Handler {
       return Reply.text(200, "ready\n");
     }
     // HAProxy takes 404 as a request to keep the open connections, and send no new ones.
-    boolean keepsClients =
-        obstacle.equals(ServerReport.DRAINED) || obstacle.equals(ReadinessCheck.WARMING_UP);
-    return Reply.text(keepsClients ? 404 : 503, obstacle + "\n");
+    return Reply.text(ReadinessCheck.keepsClients(obstacle) ? 404 : 503, obstacle + "\n");
   }
 
   /** However many consoles are open here, the cluster is asked at most once a second. */

@@ -1,5 +1,14 @@
 package dev.ratchet.admin;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.ratchet.admin.status.NumberClashes;
+import dev.ratchet.admin.status.Replicas;
+import dev.ratchet.replication.Replica;
+import com.unboundid.ldap.sdk.LDAPConnection;
+import java.nio.file.Files;
+import java.net.Socket;
+import java.util.stream.Stream;
 import dev.ratchet.interop.importing.ImportSettings.Strictness;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.server.Server;
@@ -21,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What a load balancer is told by one of two servers in this process. */
+/** What a load balancer is told by servers in this process. */
 @Timeout(120)
 final class ReadinessTest {
   private static final long DAY_MILLIS = 86_400_000;
@@ -34,6 +43,72 @@ final class ReadinessTest {
 
   @Test
   void aServerThatWarmsUpKeepsItsClientsAndIsReadyForWrites() throws Exception {
+    found();
+    WarmUp endless = new WarmUp(new WarmUp.Terms(DAY_MILLIS, DAY_MILLIS, 0, 0));
+    try (Server server = Server.start(config(1), endless);
+        Server _ = Server.start(config(2))) {
+      try (var _ = admin(server)) {
+        await(ready(1) + "?for=writes", "200 ready\n");
+        await(ready(1), "404 warming up\n");
+        endless.stop();
+        await(ready(1), "200 ready\n");
+      }
+    }
+  }
+
+  @Test
+  void aFullServerLeavesItsBalancerOnlyWhileAMateHasRoom() throws Exception {
+    found();
+    try (Server one = Server.start(config(1, "--max-connections=1"));
+        Server two = Server.start(config(2, "--max-connections=1"));
+        var _ = admin(one);
+        var _ = admin(two)) {
+      await(ready(1), "200 ready\n");
+      await(ready(2), "200 ready\n");
+      try (Socket _ = connect(1)) {
+        await(ready(1), "404 it is at max-connections\n");
+        assertThat(new Replicas(one, new NumberClashes()).report().alarms())
+            .anyMatch(alarm -> alarm.contains("max-connections"));
+        try (Socket _ = connect(2)) {
+          await(ready(1), "200 ready\n");
+          await(ready(2), "200 ready\n");
+        }
+        await(ready(1), "404 it is at max-connections\n");
+      }
+      await(ready(1), "200 ready\n");
+    }
+  }
+
+  @Test
+  void aServerThatIsCutOffClosesItsPortAndTheOthersKeepTheirClients() throws Exception {
+    found();
+    Path blocked = home.resolve("blocked");
+    try (Server one = Server.start(config(1));
+        Server _ = Server.start(config(2));
+        Server three = Server.start(config(3, "--blocked-peers=" + blocked));
+        var _ = admin(three)) {
+      await(ready(3), "200 ready\n");
+      while (!one.serving() || three.ask(Replica::status).get().inSite().members().size() < 3) {
+        Thread.sleep(20);
+      }
+      try (LDAPConnection stays = new LDAPConnection(network + 1, 17388);
+          Socket leaves = connect(3)) {
+        Files.write(blocked, List.of(network + "1:17389", network + "2:17389"));
+        assertThat(leaves.getInputStream().read()).isEqualTo(-1);
+        assertThat(stays.getRootDSE()).isNotNull();
+      }
+      while (!get(ready(3)).startsWith("503")) {
+        Thread.sleep(20);
+      }
+      assertThatThrownBy(() -> connect(3)).isInstanceOf(ConnectException.class);
+
+      Files.delete(blocked);
+      await(ready(3), "200 ready\n");
+      connect(3).close();
+    }
+  }
+
+  private void found() throws Exception {
     new Founding(
             home.resolve("1"),
             home.resolve("credentials"),
@@ -44,23 +119,24 @@ final class ReadinessTest {
             Dn.of("o=ward"),
             Strictness.NONE)
         .run(_ -> {});
-    WarmUp endless = new WarmUp(new WarmUp.Terms(DAY_MILLIS, DAY_MILLIS, 0, 0));
-    try (Server server = Server.start(config(1), endless);
-        Server _ = Server.start(config(2))) {
-      Thread admin = Thread.ofPlatform().daemon().start(() -> AdminServer.run(server));
-      try {
-        String ready = "http://" + network + "1:17390/ready";
-        await(ready + "?for=writes", "200 ready\n");
-        await(ready, "404 warming up\n");
-        endless.stop();
-        await(ready, "200 ready\n");
-      } finally {
-        // Only its sleep ends the thread. A real server never interrupts it.
-        do {
-          admin.interrupt();
-        } while (!admin.join(Duration.ofMillis(100)));
-      }
-    }
+  }
+
+  private static AutoCloseable admin(Server server) {
+    Thread admin = Thread.ofPlatform().daemon().start(() -> AdminServer.run(server));
+    return () -> {
+      // Only its sleep ends the thread. A real server never interrupts it.
+      do {
+        admin.interrupt();
+      } while (!admin.join(Duration.ofMillis(100)));
+    };
+  }
+
+  private String ready(int number) {
+    return "http://" + network + number + ":17390/ready";
+  }
+
+  private Socket connect(int number) throws IOException {
+    return new Socket(network + number, 17388);
   }
 
   private void await(String url, String answer) throws Exception {
@@ -79,9 +155,9 @@ final class ReadinessTest {
     }
   }
 
-  private Config config(int number) throws IOException {
-    return Config.parse(
-        List.of(
+  private Config config(int number, String... more) throws IOException {
+    Stream<String> usual =
+        Stream.of(
             "--data=" + home.resolve(Integer.toString(number)),
             "--credentials=" + home.resolve("credentials"),
             "--address=" + network + number + ":17389",
@@ -89,6 +165,7 @@ final class ReadinessTest {
             "--admin-listen=" + network + number + ":17390",
             "--peers=" + network + "1:17389",
             "--cache-size=32M",
-            "--token=none"));
+            "--token=none");
+    return Config.parse(Stream.concat(usual, Stream.of(more)).toList());
   }
 }

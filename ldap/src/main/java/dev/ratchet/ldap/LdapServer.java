@@ -1,5 +1,7 @@
 package dev.ratchet.ldap;
 
+import dev.ratchet.platform.ServerLog;
+import java.lang.System.Logger.Level;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -90,7 +92,7 @@ public final class LdapServer implements AutoCloseable {
 
   private final Admission admission;
   private final ScheduledFuture<?> slowLog;
-  private @Nullable ServingRun run;
+  private volatile @Nullable ServingRun run;
   private InetSocketAddress address;
   private @Nullable InetSocketAddress tlsAddress;
 
@@ -127,6 +129,7 @@ public final class LdapServer implements AutoCloseable {
         () -> loops.forEach(NetworkLoop::lookForHang));
     admission = new Admission(loops, metrics, () -> limits.maxConnections());
     Periodic.schedule(door, "fair-shares", Admission.PASS_MILLIS, admission::pass);
+    Periodic.schedule(door, "ldap-ports", ReplicaHandle.LOOK_MILLIS, this::followReplica);
 
     Reclaimer reclaimer = new Reclaimer(memory, loops);
     Periodic.schedule(chores, "reclaimer", Reclaimer.PASS_MILLIS, reclaimer::pass);
@@ -153,8 +156,8 @@ public final class LdapServer implements AutoCloseable {
   /** Replaces the limits, for open connections too. */
   public synchronized void limit(Limits next) {
     limits = next;
-    if (run != null) {
-      run.limits = next;
+    if (run instanceof ServingRun serving) {
+      serving.limits = next;
     }
   }
 
@@ -177,15 +180,54 @@ public final class LdapServer implements AutoCloseable {
     // An idle connection has to be seen idle, or its next write would pass for an old one.
     next.pauses.onPause(() -> loops.forEach(loop -> loop.execute(loop::wakeConnections)));
     try {
-      address = listen(next, address, false);
-      if (tlsAddress != null) {
-        tlsAddress = listen(next, tlsAddress, true);
-      }
+      listen(next);
     } catch (IOException e) {
       dropClients();
       throw e;
     }
     replica.owner().serve(security.route().service(new ForwardedUpdates(next)));
+  }
+
+  /**
+   * Closes the ports and connections while the replica cannot serve, since stock clients move to
+   * another server for nothing less. See journal/sending-clients-away.md.
+   */
+  private synchronized void followReplica() throws IOException {
+    ServingRun serving = run;
+    if (serving == null || serving.isStopped()) {
+      return;
+    }
+    boolean away = serving.replica.cannotServe();
+    if (away && !serving.sendsClientsAway) {
+      sendClientsAway(serving);
+      logLater(Level.WARNING, "this server cannot serve, so its LDAP port is closed until it can");
+    } else if (!away && serving.sendsClientsAway && serving.mayAnswer()) {
+      serving.closePorts().forEach(Future::syncUninterruptibly);
+      serving.sendsClientsAway = false;
+      try {
+        listen(serving);
+      } catch (IOException e) {
+        sendClientsAway(serving);
+        throw e;
+      }
+      logLater(Level.INFO, "this server can serve again, and its LDAP port is open");
+    }
+  }
+
+  private void sendClientsAway(ServingRun serving) {
+    serving.sendsClientsAway = true;
+    serving.closePorts();
+    loops.forEach(loop -> loop.execute(loop::sendClientsAway));
+  }
+
+  /** The log may be on the disk that hangs. */
+  private void logLater(Level level, String text) {
+    chores.execute(() -> System.getLogger(ServerLog.EVENTS).log(level, text));
+  }
+
+  /** Whether a serving run has closed its ports, until it can serve again. */
+  public boolean sendsClientsAway() {
+    return run instanceof ServingRun serving && serving.sendsClientsAway;
   }
 
   /**
@@ -270,6 +312,13 @@ public final class LdapServer implements AutoCloseable {
     chores.shutdown();
     door.shutdown();
     group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+  }
+
+  private void listen(ServingRun serving) throws IOException {
+    address = listen(serving, address, false);
+    if (tlsAddress != null) {
+      tlsAddress = listen(serving, tlsAddress, true);
+    }
   }
 
   private InetSocketAddress listen(ServingRun run, InetSocketAddress where, boolean encrypted)

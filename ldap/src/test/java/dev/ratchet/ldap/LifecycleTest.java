@@ -1,5 +1,6 @@
 package dev.ratchet.ldap;
 
+import com.unboundid.ldap.sdk.ResultCode;
 import static dev.ratchet.ldap.Clinic.BASE;
 import static dev.ratchet.ldap.Clinic.user;
 import static dev.ratchet.ldap.Expect.eventually;
@@ -35,6 +36,45 @@ class LifecycleTest {
       client.send(new LDAPMessage(2, RawClient.search(BASE, "(uid=u1)")));
       assertThat(client.read()).isNull();
       eventually(() -> isClosed(clinic.port()));
+    }
+  }
+
+  @Test
+  void aServerThatCannotServeClosesItsPortAndConnectionsUntilItCan() throws Exception {
+    try (Clinic clinic = new Clinic(home);
+        RawClient idle = clinic.rawAdmin();
+        RawClient reader = clinic.rawAdmin();
+        RawClient writer = clinic.rawAdmin()) {
+      clinic.replica.current = false;
+      reader.send(new LDAPMessage(2, RawClient.search(BASE, "(uid=u1)")));
+      writer.send(new LDAPMessage(2, RawClient.replace(Clinic.user(1), "title", "held")));
+      eventually(() -> clinic.replica.waiters.size() == 2);
+      clinic.replica.cannotServe = true;
+
+      assertThat(idle.read()).isNull();
+      assertThat(reader.read()).isNull();
+      writer.expectNotice(ResultCode.UNAVAILABLE, "try another");
+      eventually(() -> isClosed(clinic.port()));
+
+      clinic.replica.current = true;
+      clinic.replica.waiters.forEach(waiter -> waiter.finish(true));
+      clinic.replica.cannotServe = false;
+      eventually(() -> !isClosed(clinic.port()));
+      try (LDAPConnection next = clinic.admin()) {
+        assertThat(next.getEntry(Clinic.user(1)).getAttributeValue("title")).isNotEqualTo("held");
+      }
+    }
+  }
+
+  @Test
+  void aPortThatWasClosedStaysSoIfTheTokenHasChangedMeanwhile() throws Exception {
+    try (Clinic clinic = new Clinic(home)) {
+      clinic.replica.cannotServe = true;
+      eventually(() -> isClosed(clinic.port()));
+      clinic.replica.tokenUnchanged = false;
+      clinic.replica.cannotServe = false;
+      eventually(() -> clinic.server.run().orElseThrow().isStopped());
+      assertThat(isClosed(clinic.port())).isTrue();
     }
   }
 

@@ -44,6 +44,7 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
 
   volatile boolean tokenUnchanged = true;
   volatile boolean current = true;
+  volatile boolean cannotServe;
   volatile long commonUsn = Long.MAX_VALUE;
 
   volatile boolean openedForReads;
@@ -245,5 +246,10 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
     public long takeId() {
       return nextId++;
     }
+  }
+
+  @Override
+  public boolean cannotServe() {
+    return cannotServe;
   }
 }

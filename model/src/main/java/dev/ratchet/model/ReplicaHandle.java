@@ -43,6 +43,14 @@ public interface ReplicaHandle {
    */
   boolean isCurrent();
 
+  /** How often the front end calls {@link #cannotServe}. */
+  long LOOK_MILLIS = 100;
+
+  /** Whether this server's clients are better off elsewhere. For one thread, and it never waits. */
+  default boolean cannotServe() {
+    return false;
+  }
+
   /** Whether the site's writes did not wait for this server, when it last asked for a lease. */
   default boolean isLeftOut() {
     return false;

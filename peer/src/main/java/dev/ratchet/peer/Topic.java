@@ -7,5 +7,7 @@ public enum Topic {
   CLOCK,
   HISTORY_SUPPLY,
   HISTORY_QUERY,
-  FOUNDING
+  FOUNDING,
+  /** From format 6: whether the server is ready, and neither full nor slow. */
+  TAKES_CLIENTS
 }

@@ -539,6 +539,19 @@ public final class Replica {
     return site.isCurrent();
   }
 
+  /** Whether it knows that its clients are better off elsewhere. On any thread. */
+  public boolean cannotServe() {
+    return site.cannotServe();
+  }
+
+  /** Whether it is far slower than its peers. That is found out only while it is needed. */
+  public boolean lags(boolean clientsNeedIt) {
+    if (clientsNeedIt) {
+      peers.fitness().needed();
+    }
+    return peers.fitness().lags();
+  }
+
   /** Whether the site has named this server late. On any thread. */
   public boolean isLeftOut() {
     return site.isLeftOut();

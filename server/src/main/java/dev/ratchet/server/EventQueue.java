@@ -18,6 +18,7 @@ final class EventQueue {
   private final Queue<ReplicaEvent> events = new ConcurrentLinkedQueue<>();
   private final Thread consumer = Thread.currentThread();
   private volatile long parkedMillis;
+  private volatile long turns;
   private volatile boolean closed;
 
   void post(ReplicaEvent event) {
@@ -35,7 +36,9 @@ final class EventQueue {
   }
 
   /** Waits up to that long for a first event, and delivers a burst. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the consumer writes it.
   void deliver(Replica replica, long waitMillis) {
+    turns++;
     if (waitMillis > 0 && events.isEmpty()) {
       parkedMillis = waitMillis;
       if (events.isEmpty()) {
@@ -47,6 +50,10 @@ final class EventQueue {
     for (int i = 0; i < MAX_BURST && (event = events.poll()) != null; i++) {
       event.deliver(replica);
     }
+  }
+
+  HangWatch watchConsumer(long patienceLooks) {
+    return new HangWatch(consumer, () -> turns, patienceLooks);
   }
 
   void close() {

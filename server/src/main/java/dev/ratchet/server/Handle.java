@@ -51,6 +51,7 @@ final class Handle implements ReplicaHandle {
   private final GenerationToken token;
   private final byte[] startToken;
   private final Runnable onChange;
+  private final HangWatch hang;
   private volatile boolean changed;
 
   Handle(Replica replica, EventQueue events, GenerationToken token, Runnable onChange) {
@@ -60,6 +61,7 @@ final class Handle implements ReplicaHandle {
     this.token = token;
     this.startToken = replica.token();
     this.onChange = onChange;
+    this.hang = events.watchConsumer(Timing.DEFAULT.request() / LOOK_MILLIS);
   }
 
   /** Once it has differed the run is over, even if the old token comes back. */
@@ -100,6 +102,12 @@ final class Handle implements ReplicaHandle {
   @Override
   public boolean isCurrent() {
     return replica.isCurrent();
+  }
+
+  /** A server that needs no lease can answer reads without the replica's thread. */
+  @Override
+  public boolean cannotServe() {
+    return (hang.look() && !replica.isCurrent()) || replica.cannotServe();
   }
 
   @Override

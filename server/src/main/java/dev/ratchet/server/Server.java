@@ -1,5 +1,7 @@
 package dev.ratchet.server;
 
+import dev.ratchet.peer.Topic;
+import java.util.function.BooleanSupplier;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
@@ -51,6 +53,7 @@ public final class Server implements ServerProcess {
   private final CompletableFuture<Long> diskEnd = new CompletableFuture<>();
   private final CompletableFuture<Void> served = new CompletableFuture<>();
   volatile @Nullable Function<ServingParts, FollowerService> followerServices;
+  volatile BooleanSupplier takesMoreClients = () -> false;
 
   private Server(Config config, WarmUp warmUp) throws IOException {
     this.config = config;
@@ -210,6 +213,20 @@ public final class Server implements ServerProcess {
         .flatMap(Run::network)
         .filter(it -> it.leadsToItsServer(address))
         .isPresent();
+  }
+
+  /** Sets what this server tells a mate that calls {@link #takesMoreClients}. It must not wait. */
+  public void tellMates(BooleanSupplier takesMore) {
+    takesMoreClients = takesMore;
+  }
+
+  /** Asks another server. It fails if that is out of reach. */
+  public CompletableFuture<Boolean> takesMoreClients(String address) {
+    return supervisor
+        .run()
+        .flatMap(Run::network)
+        .map(network -> network.call(address, Topic.TAKES_CLIENTS, new byte[0]).thenApply(answer -> answer[0] == 1))
+        .orElseGet(() -> CompletableFuture.completedFuture(false));
   }
 
   /** This run's bytes by peer address. */

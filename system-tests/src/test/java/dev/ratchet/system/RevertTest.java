@@ -86,8 +86,8 @@ class RevertTest {
     cluster.lab("partition", "s0,s1", "s2").ok();
     try {
       cluster.awaitStatus("s2: No witness");
-      cluster.awaitStatus("s2: This server answers busy");
-      assertThat(cluster.modify("s2", People.add("refused")).exitCode()).as("busy").isEqualTo(51);
+      cluster.awaitStatus("s2: This server sends its clients away", "LDAP port is closed");
+      assertThat(cluster.modify("s2", People.add("refused")).err()).contains("Can't contact");
 
       cluster.lab("revert", "s2", "alone").ok();
       cluster.awaitStatus("s2: Waiting for s");

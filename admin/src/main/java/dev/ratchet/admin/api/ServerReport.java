@@ -42,6 +42,7 @@ public record ServerReport(
     Reach reach,
     Formats formats,
     Downtime downtime,
+    Clients clients,
     @Nullable List<SettingReport> settings) {
 
   public static final String SERVING = "serving";
@@ -51,6 +52,10 @@ public record ServerReport(
   /** One of the alarms. Servers of earlier releases send the same words. */
   public static final String DISK_FULL =
       "Its disk is full, so it takes no changes. Free some space.";
+
+  /** Another of the alarms. */
+  public static final String PORT_CLOSED =
+      "It cannot serve, so its LDAP port is closed. That opens by itself once the cause is mended.";
 
   /** An open connection to a peer. It is a spare when changes flow neither way. */
   public record Link(String address, boolean pulling, boolean supplying, long lagChanges) {}
@@ -74,11 +79,25 @@ public record ServerReport(
   }
 
   /**
+   * How it stands with its LDAP clients.
+   *
+   * @param obstacle why {@code /ready} fails, or empty
+   * @param largest the accounts and addresses with the most connections
+   */
+  public record Clients(String obstacle, List<User> largest) {
+    /** Of a server that did not say. */
+    public static final Clients UNKNOWN = new Clients("", List.of());
+
+    public record User(String name, int connections) {}
+  }
+
+  /**
    * An older server leaves fields out, and its report must still be read to say that it is too old.
    */
   public ServerReport {
     formats = Objects.requireNonNullElse(formats, Formats.UNKNOWN);
     downtime = Objects.requireNonNullElse(downtime, Downtime.UNKNOWN);
+    clients = Objects.requireNonNullElse(clients, Clients.UNKNOWN);
     reach = Objects.requireNonNullElse(reach, Reach.FULL);
     warnings = Objects.requireNonNullElse(warnings, List.of());
   }
@@ -110,6 +129,7 @@ public record ServerReport(
         Reach.FULL,
         Formats.UNKNOWN,
         Downtime.UNKNOWN,
+        Clients.UNKNOWN,
         null);
   }
 
@@ -124,7 +144,13 @@ public record ServerReport(
         && !reach.alone()
         && !reach.behind()
         && !reach.refusesWrites()
-        && !hasFullDisk();
+        && !hasFullDisk()
+        && !alarms.contains(PORT_CLOSED);
+  }
+
+  /** Whether it passes {@code /ready}. An older server tells only some of the obstacles. */
+  public boolean passesReady() {
+    return serving() && !reach.alone() && !reach.behind() && clients.obstacle().isEmpty();
   }
 
   public boolean hasFullDisk() {
@@ -200,6 +226,7 @@ public record ServerReport(
         reach,
         formats,
         downtime,
+        clients,
         settings);
   }
 }

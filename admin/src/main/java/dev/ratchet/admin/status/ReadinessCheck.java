@@ -1,5 +1,9 @@
 package dev.ratchet.admin.status;
 
+import dev.ratchet.model.Format;
+import dev.ratchet.ldap.message.RequestKind;
+import java.util.stream.Stream;
+import java.util.List;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.platform.Periodic;
@@ -16,7 +20,10 @@ import java.util.concurrent.locks.LockSupport;
  * health check waits for nothing, and still gets its answer when the replica's thread hangs.
  */
 public final class ReadinessCheck {
-  public static final String WARMING_UP = "warming up";
+  static final String SLOW = "it is far slower than its mates";
+  private static final String STAYS_SLOW = SLOW + ", and stays so";
+  private static final String FULL = "it is at max-connections";
+  private static final String WARMING_UP = "warming up";
 
   private static final Duration TICK = Duration.ofMillis(500);
   private static final Duration HANG = Duration.ofSeconds(5);
@@ -24,9 +31,16 @@ public final class ReadinessCheck {
   /** A server that was alone needs a moment to learn how much it has missed. */
   private static final int CALM_SAMPLES = 3;
 
+  /** A server that lags for a moment is called slow for ten seconds, and keeps its clients. */
+  private static final int SAMPLES_OF_A_SLOW_SPELL = 60;
+
+  private final Relief relief;
   private final Server server;
   private final Replicas replicas;
   private int samplesToRejoin;
+  private long answered;
+  private volatile int slowSamples;
+  private volatile String strain = "";
   private volatile boolean openedForReads;
   private volatile String trouble = "";
   private volatile long sampledNanos = System.nanoTime();
@@ -34,9 +48,16 @@ public final class ReadinessCheck {
   public ReadinessCheck(Server server, Replicas replicas) {
     this.server = server;
     this.replicas = replicas;
+    relief = new Relief(server::takesMoreClients);
+  }
+
+  /** Whether a server with this obstacle wants no new clients, but still serves those that it has. */
+  public static boolean keepsClients(String obstacle) {
+    return List.of(ServerReport.DRAINED, WARMING_UP, FULL, SLOW).contains(obstacle);
   }
 
   public void keepSampling() {
+    server.tellMates(() -> obstacle().isEmpty() && slowSamples == 0 && !server.ldap().isFull());
     Periodic sampling = new Periodic("readiness", () -> false, this::sample);
     Thread.ofPlatform()
         .name("admin-readiness")
@@ -52,11 +73,34 @@ public final class ReadinessCheck {
   /** Waits for the replica's thread. For one thread at a time. */
   public void sample() {
     try {
-      trouble = troubleIn(server.ask(Replica::status).join());
+      ReplicaStatus status = server.ask(Replica::status).join();
+      trouble = troubleIn(status);
+      strain = strainIn(status);
     } catch (CompletionException | HttpRefusal betweenRuns) {
       trouble = "";
+      strain = "";
     }
     sampledNanos = System.nanoTime();
+  }
+
+  /** What load can cause counts only while the site has servers to take the clients. */
+  private String strainIn(ReplicaStatus status) {
+    long before = answered;
+    answered =
+        Stream.of(RequestKind.values())
+            .mapToLong(kind -> server.ldapMetrics().latency(kind).count())
+            .sum();
+    boolean needed = answered > before;
+    boolean slow = server.ask(replica -> replica.lags(needed)).join();
+    boolean full = server.ldap().isFull();
+    slowSamples = slow ? Math.min(slowSamples, SAMPLES_OF_A_SLOW_SPELL) + 1 : 0;
+    List<String> mates =
+        (slow || full) && status.format() >= Format.SIXTH ? status.servingMates() : List.of();
+    long others = relief.count(mates);
+    if (slow && 2 * others > mates.size()) {
+      return slowSamples > SAMPLES_OF_A_SLOW_SPELL ? STAYS_SLOW : SLOW;
+    }
+    return full && others > 0 ? FULL : "";
   }
 
   /** Other backlogs leave it ready, or a WAN heal would move every client of a site at once. */
@@ -107,7 +151,10 @@ public final class ReadinessCheck {
     if (System.nanoTime() - sampledNanos > HANG.toNanos()) {
       return "replication does not respond";
     }
-    return trouble;
+    if (!trouble.isEmpty()) {
+      return trouble;
+    }
+    return server.ldap().sendsClientsAway() ? "it cannot serve, and its port is closed" : strain;
   }
 
   /** Unlike {@link #obstacle}, this waits for the replica's thread. */

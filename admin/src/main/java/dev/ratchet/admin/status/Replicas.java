@@ -45,6 +45,8 @@ public final class Replicas {
 
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(30);
 
+  private static final int LARGEST_USERS = 5;
+
   private static final String NO_TOKEN =
       "With token = none, a resumed memory snapshot can sign in deleted users, and every restart counts as a possible revert. Set a token source (docs/token.md).";
 
@@ -137,7 +139,13 @@ public final class Replicas {
     return !syslogTrouble.isEmpty();
   }
 
+  /** For those that need not know whether it is ready. */
   public ServerReport report() {
+    return report("");
+  }
+
+  /** With the {@link ReadinessCheck#obstacle}. */
+  public ServerReport report(String obstacle) {
     ReplicaStatus status;
     List<String> removed;
     List<Member> everyone;
@@ -161,6 +169,7 @@ public final class Replicas {
     if (isDiskFull()) {
       raised.add(ServerReport.DISK_FULL);
     }
+    raised.addAll(clientAlarms(obstacle));
     if (status.lacksIds()) {
       raised.add(
           "It cannot give out numbers, so adds are refused. Check that it reaches most voters.");
@@ -206,7 +215,20 @@ public final class Replicas {
         reach(status),
         new ServerReport.Formats(status.format(), Format.NEWEST),
         downtime,
+        new ServerReport.Clients(obstacle, server.ldap().largestUsers(LARGEST_USERS).stream().map(user -> new ServerReport.Clients.User(user.name(), user.connections())).toList()),
         SettingReport.of(server.config(), server.clusterSettings()));
+  }
+
+  private List<String> clientAlarms(String obstacle) {
+    if (server.ldap().sendsClientsAway()) {
+      return List.of(ServerReport.PORT_CLOSED);
+    } else if (server.ldap().isFull()) {
+      return List.of(
+          "It is at max-connections, and closes connections of its largest users. Mend those, or raise the limit.");
+    }
+    return obstacle.startsWith(ReadinessCheck.SLOW)
+        ? List.of("It is far slower than its mates, so /ready fails. Check its machine.")
+        : List.of();
   }
 
   private List<String> warnings(ReplicaStatus status) {

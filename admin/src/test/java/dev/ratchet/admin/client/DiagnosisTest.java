@@ -230,7 +230,7 @@ final class DiagnosisTest {
         links,
         reach,
         ServerReport.Formats.UNKNOWN,
-        ServerReport.Downtime.UNKNOWN,
+        ServerReport.Downtime.UNKNOWN, ServerReport.Clients.UNKNOWN,
         null);
   }
 }

@@ -1,5 +1,7 @@
 package dev.ratchet.cli.operator;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.ratchet.admin.api.ClusterReport;
@@ -40,6 +42,7 @@ final class StatusText {
       servers.forEach(_ -> out.append("  ").append(lines.next()).append('\n'));
     });
     out.append(readOnlyTable());
+    out.append(largestUsers());
     out.append('\n');
     for (ClusterReport.Finding finding : cluster.attention()) {
       String about = finding.servers().isEmpty() ? "" : Wording.some(finding.servers()) + ": ";
@@ -57,6 +60,20 @@ final class StatusText {
                 .append(". Voters: ")
                 .append(named(any.voters())));
     return out.append(".\n").toString();
+  }
+
+  /** Of all servers together. A few connections are not worth a line. */
+  private String largestUsers() {
+    record Held(String server, ServerReport.Clients.User user) {}
+    List<List<String>> rows = new ArrayList<>(List.of(List.of("SERVER", "CONNECTIONS", "ACCOUNT OR ADDRESS")));
+    cluster.servers().stream()
+        .flatMap(r -> r.clients().largest().stream().map(user -> new Held(r.server().name(), user)))
+        .filter(held -> held.user.connections() >= 10)
+        .sorted(Comparator.comparingInt(held -> -held.user.connections()))
+        .limit(6)
+        .map(held -> Stream.of(held.server, Wording.number(held.user.connections()), held.user.name()))
+        .forEach(row -> rows.add(row.map(Wording::safe).toList()));
+    return rows.size() == 1 ? "" : "\nLargest users:\n  " + String.join("\n  ", Wording.table(rows)) + "\n";
   }
 
   private String readOnlyTable() {

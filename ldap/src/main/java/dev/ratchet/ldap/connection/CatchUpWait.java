@@ -46,6 +46,14 @@ final class CatchUpWait {
     return awaiting != null;
   }
 
+  boolean mayHoldWrite() {
+    return awaiting != null
+        && switch (awaiting.operation) {
+          case BIND, SEARCH, COMPARE -> false;
+          case ADD, MODIFY, DELETE, RENAME, EXTENDED -> true;
+        };
+  }
+
   void abandon(int id) {
     if (awaiting != null && awaiting.id == id) {
       awaiting.abandoned = true;

@@ -409,6 +409,15 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     });
   }
 
+  /** A write that has not begun is told so, since a plain close would leave it in doubt. */
+  void sendAway() {
+    if (state == State.OPEN && session.catchUp.mayHoldWrite()) {
+      disconnect(ResultCode.UNAVAILABLE, "this server cannot serve for now; try another");
+    } else if (state == State.OPEN) {
+      finish();
+    }
+  }
+
   /** Called about once a second. */
   void sweep(long now) {
     long quiet = now - progressNanos;
@@ -493,7 +502,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   public void handlerAdded(ChannelHandlerContext context) {
     outbox = new ResponseBuffer(context, loop, run.security);
     loop.connections.add(this);
-    if (run.isStopped()) {
+    if (run.isStopped() || run.sendsClientsAway) {
       abort();
     }
   }

@@ -93,6 +93,10 @@ public final class NetworkLoop extends LoopWithRelief {
     return connections.stream().anyMatch(ClientConnection::mayBeWriting);
   }
 
+  public void sendClientsAway() {
+    List.copyOf(connections).forEach(ClientConnection::sendAway);
+  }
+
   public void closeConnections() {
     for (ClientConnection connection : List.copyOf(connections)) {
       connection.abort();

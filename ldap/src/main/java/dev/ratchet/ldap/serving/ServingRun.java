@@ -48,6 +48,10 @@ public final class ServingRun {
 
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
   private volatile boolean stopped;
+
+  /** The ports are closed for now, because the replica cannot serve. */
+  public volatile boolean sendsClientsAway;
+
   private volatile @Nullable Relay relay;
 
   public ServingRun(
@@ -119,6 +123,12 @@ public final class ServingRun {
   /** Returns the closing of each port. */
   public List<ChannelFuture> stop() {
     stopped = true;
+    return closePorts();
+  }
+
+  /** Returns the closing of each. */
+  public List<ChannelFuture> closePorts() {
+    listeners.removeIf(listener -> listener.closeFuture().isDone());
     return listeners.stream().map(Channel::close).toList();
   }
 }

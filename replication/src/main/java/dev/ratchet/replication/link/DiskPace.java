@@ -120,6 +120,11 @@ final class DiskPace {
     slow = nowSlow;
   }
 
+  /** How long the present sync of a slow disk has taken, or 0. */
+  long hungMillis() {
+    return slow && timedUsn > log.durableUsn() ? clock.awake() - timedSince : 0;
+  }
+
   boolean isSlow() {
     return slow;
   }

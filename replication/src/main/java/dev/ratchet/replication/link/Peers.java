@@ -403,6 +403,11 @@ public final class Peers {
     return self.takesChanges() && !diskPace.isSlow() && !storePace.isSlow() && !fitness.isOutrun();
   }
 
+  /** Whether one sync here has outlasted a request, while a mate's disk works. */
+  public boolean diskHangs() {
+    return diskPace.hungMillis() > self.timing().request();
+  }
+
   /** What its mates see as {@link Peer#isFit}. */
   public boolean isFit() {
     return canBeLeanedOn() && !fitness.lags();

@@ -343,9 +343,11 @@ final class ReadLeases {
 
   /** Whether this server has for some time been unable to show what its site does. */
   boolean isBehind() {
-    long patience = self.timing().request() / 2;
-    return clock.awake() - blockedSince > patience
-        || (!started && heads.uncommonMillis() > patience);
+    return behindMillis() > self.timing().request() / 2;
+  }
+
+  long behindMillis() {
+    return Math.max(clock.awake() - blockedSince, started ? 0 : heads.uncommonMillis());
   }
 
   void abandon() {

@@ -199,6 +199,11 @@ public final class Site implements Pacing {
     return leases.reads.isCurrent();
   }
 
+  /** Safe on any thread. */
+  public boolean cannotServe() {
+    return watch.cannotServe();
+  }
+
   public boolean isLeftOut() {
     return leases.reads.isLeftOut();
   }

@@ -5,7 +5,10 @@ import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.port.Notice;
 import java.util.List;
 
-/** Tells the operator when this server has lost sight of part of its site, or of everyone. */
+/**
+ * Tells the operator when this server has lost sight of part of its site, or of everyone, and the
+ * front end when its clients are better off elsewhere.
+ */
 final class SiteWatch {
   private final LocalRun self;
   private final Peers peers;
@@ -13,6 +16,8 @@ final class SiteWatch {
   private List<String> missing = List.of();
   private long companyAt;
   private long quorumAt;
+  private long roomAt;
+  private volatile boolean cannotServe;
   private boolean isolated;
   private String refusal = "";
 
@@ -44,6 +49,27 @@ final class SiteWatch {
     }
     isolated = alone;
     reviewQuorum(now);
+    roomAt = self.disk().hasRoom() ? now : roomAt;
+    cannotServe = self.isServing() && !leases.isWaived() && findsItselfUnable(now);
+  }
+
+  /**
+   * Each trouble must have lasted as long as a request waits. One that load can cause counts so soon
+   * only in a server that its site has found to be the odd one out.
+   */
+  private boolean findsItselfUnable(long now) {
+    long patience = self.timing().request();
+    long behind = leases.reads.behindMillis();
+    boolean sick =
+        now - roomAt > patience || peers.diskHangs() || (behind > patience && !peers.isFit());
+    return !refusal.isEmpty()
+        || behind > self.timing().answer()
+        || (sick && peers.all().stream().anyMatch(peer -> peer.isLocal() && peer.isFit()));
+  }
+
+  /** Safe on any thread. */
+  boolean cannotServe() {
+    return cannotServe;
   }
 
   private void noteMissing(List<String> unseen) {
@@ -71,7 +97,7 @@ final class SiteWatch {
   private String describeRefusal() {
     List<String> unheard = leases.unheardMembers();
     String state =
-        leases.isWaived() ? "This server answers from old entries" : "This server answers busy";
+        leases.isWaived() ? "This server answers from old entries" : "This server sends its clients away";
     if (self.isInDoubt()) {
       return state
           + ": it was paused, and may be a snapshot that was resumed. Reconnect most of the voters,"
