@@ -1,5 +1,6 @@
 package dev.ratchet.cli;
 
+import dev.ratchet.cli.operator.DnsCommand;
 import dev.ratchet.bench.command.BenchCommand;
 import dev.ratchet.bench.command.DemoCommand;
 import dev.ratchet.cli.copy.BackupCommand;
@@ -43,6 +44,7 @@ final class Commands {
           "init",
           "serve",
           "status",
+          "dns",
           "settings",
           "verify",
           "show",
@@ -82,6 +84,7 @@ final class Commands {
       case "init" -> new InitCommand();
       case "serve" -> ServeCommand.spec();
       case "status" -> new StatusCommand();
+      case "dns" -> new DnsCommand();
       case "settings" -> new SettingsCommand();
       case "verify" -> new VerifyCommand();
       case "show" -> new ShowCommand();
