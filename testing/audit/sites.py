@@ -118,7 +118,7 @@ class Sites(Moves):
             self.wait(5, 6)
 
     def left_alone(self) -> None:
-        """It says busy and names the way out, while the rest of its site goes on."""
+        """It answers nothing and names the way out, while the rest of its site goes on."""
         site, _ = self.site_and_rest()
         if len(site) < 2 or len(self.host.urls) < 3 or self.host.mixed:
             return self.wait()
