@@ -40,6 +40,10 @@ final class DiskPace {
   private long timedSince;
   private boolean outrun;
   private long outrunAfter;
+
+  /** How long a mate took for the timed sync's changes, or -1 until one has them. */
+  private long mateMillis = -1;
+
   private long laggedMillis;
 
   /** The mate whose syncs are being counted, and the end of its journal after the last of them. */
@@ -59,7 +63,10 @@ final class DiskPace {
     long took = clock.awake() - timedSince;
     if (timedUsn > log.durableUsn()) {
       outrunAfter = outrun ? outrunAfter : took;
-      outrun |= took <= slowMillis / 2 && peers.stream().anyMatch(this::holdsTimed);
+      if (mateMillis < 0 && peers.stream().anyMatch(this::holdsTimed)) {
+        mateMillis = took;
+        outrun = took <= slowMillis / 2;
+      }
       if (took > slowMillis && (slow || outrun || (!log.mayStream() && isLapped(peers)))) {
         slowAt = clock.awake();
         become(true);
@@ -81,6 +88,7 @@ final class DiskPace {
     timedUsn = self.isServing() && log.lastUsn() > log.durableUsn() ? log.lastUsn() : 0;
     timedSince = clock.awake();
     outrun = false;
+    mateMillis = -1;
     pacer = null;
   }
 
@@ -120,9 +128,10 @@ final class DiskPace {
     slow = nowSlow;
   }
 
-  /** How long the present sync of a slow disk has taken, or 0. */
+  /** How long the present sync has taken, if a mate's disk is known to be far quicker; or 0. */
   long hungMillis() {
-    return slow && timedUsn > log.durableUsn() ? clock.awake() - timedSince : 0;
+    long took = timedUsn > log.durableUsn() ? clock.awake() - timedSince : 0;
+    return slow || (mateMillis >= 0 && Lag.isFarBelow(mateMillis, took)) ? took : 0;
   }
 
   boolean isSlow() {
