@@ -31,8 +31,9 @@ Measured once each on a lab of three, on a machine with a load of about 90:
 | Cut off, counted from the end of the lab's command | 1.8 s | 0.7 s |
 | Full disk, twice | 2.1 and 2.2 s | 0.4 and 0.1 s |
 | Hung syncs, with writes on another server | 2.2 s | 0.1 s |
+| Hung syncs, with writes only on that server | 2.3 s | 0.1 s |
 
-nslcd and FreeRADIUS then failed none of ten tries.
+nslcd and FreeRADIUS then failed none of ten tries. Five cuts of 0.95 s dropped no connection.
 
 ## Ready
 
@@ -47,4 +48,4 @@ The recipe's HAProxy ends a server's connections on 503, and keeps them on 404. 
 
 When over a third of a site dies at once, the rest may close their ports for the last seconds of the rescue, where they used to say busy. A write that is under way at the closing has an unknown outcome at once, and not after 10 s.
 
-**Tests.** `LifecycleTest`, `ReadinessTest`, `HangWatchTest` and `RevertTest`.
+**Tests.** `CannotServeTest`, `LifecycleTest`, `ReadinessTest`, `HangWatchTest` and `RevertTest`.

@@ -9,7 +9,6 @@ import dev.ratchet.admin.api.Messages.Settlement;
 import dev.ratchet.admin.api.Messages.SignIn;
 import dev.ratchet.admin.api.Messages.Voucher;
 import dev.ratchet.admin.api.RevertRehearsal;
-import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.certificate.Issuer;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.admin.client.Survey;

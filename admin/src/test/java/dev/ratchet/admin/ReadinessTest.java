@@ -1,15 +1,13 @@
 package dev.ratchet.admin;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.unboundid.ldap.sdk.LDAPConnection;
 import dev.ratchet.admin.status.NumberClashes;
 import dev.ratchet.admin.status.Replicas;
-import dev.ratchet.replication.Replica;
-import com.unboundid.ldap.sdk.LDAPConnection;
-import java.nio.file.Files;
-import java.net.Socket;
-import java.util.stream.Stream;
 import dev.ratchet.interop.importing.ImportSettings.Strictness;
+import dev.ratchet.replication.Replica;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.server.Server;
 import dev.ratchet.server.config.Config;
@@ -17,14 +15,17 @@ import dev.ratchet.server.setup.Founding;
 import dev.ratchet.server.warmup.WarmUp;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

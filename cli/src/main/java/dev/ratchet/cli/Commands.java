@@ -1,6 +1,5 @@
 package dev.ratchet.cli;
 
-import dev.ratchet.cli.operator.DnsCommand;
 import dev.ratchet.bench.command.BenchCommand;
 import dev.ratchet.bench.command.DemoCommand;
 import dev.ratchet.cli.copy.BackupCommand;
@@ -16,6 +15,7 @@ import dev.ratchet.cli.entries.UserCommand;
 import dev.ratchet.cli.history.HistoryCommand;
 import dev.ratchet.cli.history.UndoCommand;
 import dev.ratchet.cli.operator.CertificateCommand;
+import dev.ratchet.cli.operator.DnsCommand;
 import dev.ratchet.cli.operator.DrainCommand;
 import dev.ratchet.cli.operator.MaintainCommand;
 import dev.ratchet.cli.operator.OpenForReadsCommand;

@@ -1,7 +1,5 @@
 package dev.ratchet.ldap;
 
-import dev.ratchet.platform.ServerLog;
-import java.lang.System.Logger.Level;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -30,6 +28,7 @@ import dev.ratchet.model.Invariant;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.platform.CollectorPauses;
 import dev.ratchet.platform.Periodic;
+import dev.ratchet.platform.ServerLog;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.write.request.Requester;
@@ -50,6 +49,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;

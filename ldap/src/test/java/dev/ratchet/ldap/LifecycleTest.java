@@ -1,6 +1,5 @@
 package dev.ratchet.ldap;
 
-import com.unboundid.ldap.sdk.ResultCode;
 import static dev.ratchet.ldap.Clinic.BASE;
 import static dev.ratchet.ldap.Clinic.user;
 import static dev.ratchet.ldap.Expect.eventually;
@@ -11,6 +10,7 @@ import com.unboundid.ldap.protocol.BindRequestProtocolOp;
 import com.unboundid.ldap.protocol.DeleteRequestProtocolOp;
 import com.unboundid.ldap.protocol.LDAPMessage;
 import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.ldap.message.RequestKind;
 import dev.ratchet.ldap.settings.LdapSettings;
 import dev.ratchet.ldap.settings.Limits;

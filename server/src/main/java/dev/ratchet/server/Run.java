@@ -463,7 +463,13 @@ final class Run implements Host {
 
     twins.start(network().orElseThrow());
     network().orElseThrow().serveFollowers(followers);
-    network().orElseThrow().serve(Topic.TAKES_CLIENTS, _ -> CompletableFuture.completedFuture(new byte[] {(byte) (server.takesMoreClients.getAsBoolean() ? 1 : 0)}));
+    network()
+        .orElseThrow()
+        .serve(
+            Topic.TAKES_CLIENTS,
+            _ ->
+                CompletableFuture.completedFuture(
+                    new byte[] {(byte) (server.takesMoreClients.getAsBoolean() ? 1 : 0)}));
     server.served(directory().published().entries());
     CompletableFuture.delayedExecutor(HISTORY_DELAY_MILLIS, TimeUnit.MILLISECONDS)
         .execute(this::history);

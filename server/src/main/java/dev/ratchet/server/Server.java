@@ -1,7 +1,5 @@
 package dev.ratchet.server;
 
-import dev.ratchet.peer.Topic;
-import java.util.function.BooleanSupplier;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
@@ -10,6 +8,7 @@ import dev.ratchet.ldap.serving.LdapMetrics;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.peer.PeerBytes;
 import dev.ratchet.peer.PeerNetwork;
+import dev.ratchet.peer.Topic;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.StartStep;
 import dev.ratchet.replication.Replica;
@@ -35,6 +34,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -225,7 +225,10 @@ public final class Server implements ServerProcess {
     return supervisor
         .run()
         .flatMap(Run::network)
-        .map(network -> network.call(address, Topic.TAKES_CLIENTS, new byte[0]).thenApply(answer -> answer[0] == 1))
+        .map(network ->
+            network
+                .call(address, Topic.TAKES_CLIENTS, new byte[0])
+                .thenApply(answer -> answer[0] == 1))
         .orElseGet(() -> CompletableFuture.completedFuture(false));
   }
 

@@ -514,7 +514,8 @@ class ConsoleTest {
                   List.of(new ServerReport.Link(supplier, true, true, 0)),
                   Reach.FULL,
                   ServerReport.Formats.UNKNOWN,
-                  ServerReport.Downtime.UNKNOWN, ServerReport.Clients.UNKNOWN,
+                  ServerReport.Downtime.UNKNOWN,
+                  ServerReport.Clients.UNKNOWN,
                   null));
     }
     return Diagnosis.of(servers, new RosterReport(List.of(), List.of(), 0, List.of()));

@@ -81,7 +81,9 @@ public final class Metrics {
     m.value("drained", drain == Drain.Stage.NONE ? 0 : 1, "Whether an operator has drained it.");
     m.value(
         "ldap_port_open",
-        server.serving() && drain != Drain.Stage.CLOSED && !server.ldap().sendsClientsAway() ? 1 : 0,
+        server.serving() && drain != Drain.Stage.CLOSED && !server.ldap().sendsClientsAway()
+            ? 1
+            : 0,
         "Whether clients can connect.");
     try {
       ReplicaStatus status = replicas.status();

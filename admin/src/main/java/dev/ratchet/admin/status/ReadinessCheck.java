@@ -1,19 +1,19 @@
 package dev.ratchet.admin.status;
 
-import dev.ratchet.model.Format;
-import dev.ratchet.ldap.message.RequestKind;
-import java.util.stream.Stream;
-import java.util.List;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.http.HttpRefusal;
+import dev.ratchet.ldap.message.RequestKind;
+import dev.ratchet.model.Format;
 import dev.ratchet.platform.Periodic;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.server.Drain;
 import dev.ratchet.server.Server;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * Whether a load balancer should prefer this server. It is sampled in the background, so that a
@@ -51,7 +51,9 @@ public final class ReadinessCheck {
     relief = new Relief(server::takesMoreClients);
   }
 
-  /** Whether a server with this obstacle wants no new clients, but still serves those that it has. */
+  /**
+   * Whether a server with this obstacle wants no new clients, but still serves those that it has.
+   */
   public static boolean keepsClients(String obstacle) {
     return List.of(ServerReport.DRAINED, WARMING_UP, FULL, SLOW).contains(obstacle);
   }

@@ -1,9 +1,9 @@
 package dev.ratchet.admin.status;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
 import java.util.function.Function;
 
 /**
@@ -19,7 +19,9 @@ final class Relief {
     this.takesMore = takesMore;
   }
 
-  /** How many of them have last said that they take more clients. It asks again, without waiting. */
+  /**
+   * How many of them have last said that they take more clients. It asks again, without waiting.
+   */
   long count(List<String> mates) {
     asked.keySet().retainAll(mates);
     answers.keySet().retainAll(mates);

@@ -215,7 +215,11 @@ public final class Replicas {
         reach(status),
         new ServerReport.Formats(status.format(), Format.NEWEST),
         downtime,
-        new ServerReport.Clients(obstacle, server.ldap().largestUsers(LARGEST_USERS).stream().map(user -> new ServerReport.Clients.User(user.name(), user.connections())).toList()),
+        new ServerReport.Clients(
+            obstacle,
+            server.ldap().largestUsers(LARGEST_USERS).stream()
+                .map(user -> new ServerReport.Clients.User(user.name(), user.connections()))
+                .toList()),
         SettingReport.of(server.config(), server.clusterSettings()));
   }
 

@@ -230,7 +230,8 @@ final class DiagnosisTest {
         links,
         reach,
         ServerReport.Formats.UNKNOWN,
-        ServerReport.Downtime.UNKNOWN, ServerReport.Clients.UNKNOWN,
+        ServerReport.Downtime.UNKNOWN,
+        ServerReport.Clients.UNKNOWN,
         null);
   }
 }

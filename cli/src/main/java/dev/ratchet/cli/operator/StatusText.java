@@ -1,7 +1,5 @@
 package dev.ratchet.cli.operator;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.ratchet.admin.api.ClusterReport;
@@ -10,11 +8,13 @@ import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.platform.Wording;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A cluster's status for people: a table by site, then what needs attention, then a summary. */
 final class StatusText {
@@ -65,15 +65,19 @@ final class StatusText {
   /** Of all servers together. A few connections are not worth a line. */
   private String largestUsers() {
     record Held(String server, ServerReport.Clients.User user) {}
-    List<List<String>> rows = new ArrayList<>(List.of(List.of("SERVER", "CONNECTIONS", "ACCOUNT OR ADDRESS")));
+    List<List<String>> rows =
+        new ArrayList<>(List.of(List.of("SERVER", "CONNECTIONS", "ACCOUNT OR ADDRESS")));
     cluster.servers().stream()
         .flatMap(r -> r.clients().largest().stream().map(user -> new Held(r.server().name(), user)))
         .filter(held -> held.user.connections() >= 10)
         .sorted(Comparator.comparingInt(held -> -held.user.connections()))
         .limit(6)
-        .map(held -> Stream.of(held.server, Wording.number(held.user.connections()), held.user.name()))
+        .map(held ->
+            Stream.of(held.server, Wording.number(held.user.connections()), held.user.name()))
         .forEach(row -> rows.add(row.map(Wording::safe).toList()));
-    return rows.size() == 1 ? "" : "\nLargest users:\n  " + String.join("\n  ", Wording.table(rows)) + "\n";
+    return rows.size() == 1
+        ? ""
+        : "\nLargest users:\n  " + String.join("\n  ", Wording.table(rows)) + "\n";
   }
 
   private String readOnlyTable() {

@@ -71,7 +71,9 @@ record ZoneRecords(String zone, String domain) {
     for (byte each : bytes) {
       String text = Character.toString(Byte.toUnsignedInt(each));
       label.append(
-          text.matches("[\\w-]") ? text : String.format(Locale.ROOT, "\\%03d", Byte.toUnsignedInt(each)));
+          text.matches("[\\w-]")
+              ? text
+              : String.format(Locale.ROOT, "\\%03d", Byte.toUnsignedInt(each)));
     }
     return label.toString();
   }

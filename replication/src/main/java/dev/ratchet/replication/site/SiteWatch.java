@@ -54,8 +54,8 @@ final class SiteWatch {
   }
 
   /**
-   * Each trouble must have lasted as long as a request waits. One that load can cause counts so soon
-   * only in a server that its site has found to be the odd one out.
+   * Each trouble must have lasted as long as a request waits. One that load can cause counts so
+   * soon only in a server that its site has found to be the odd one out.
    */
   private boolean findsItselfUnable(long now) {
     long patience = self.timing().request();
@@ -97,7 +97,9 @@ final class SiteWatch {
   private String describeRefusal() {
     List<String> unheard = leases.unheardMembers();
     String state =
-        leases.isWaived() ? "This server answers from old entries" : "This server sends its clients away";
+        leases.isWaived()
+            ? "This server answers from old entries"
+            : "This server sends its clients away";
     if (self.isInDoubt()) {
       return state
           + ": it was paused, and may be a snapshot that was resumed. Reconnect most of the voters,"

@@ -79,7 +79,8 @@ class DiscoveryTest {
         "global\n maxconn 100\n"
             + recipe("haproxy-srv.cfg")
                 .replace("north", site)
-                .replace("bind :389", "bind " + LabServer.HOST + ":" + port + "\n source " + BALANCER)
+                .replace(
+                    "bind :389", "bind " + LabServer.HOST + ":" + port + "\n source " + BALANCER)
                 .replace("balance source", "balance roundrobin")
                 // A lab's servers share an address, so all get the first one's health.
                 .replace("port 7390", "port " + cluster.lab().server("s0").ports().admin())

@@ -78,7 +78,9 @@ class CannotServeTest {
     found(3, 1);
     cluster.run(SECOND);
     cluster.living().forEach(machine -> afflict(machine, fault));
-    assertThat(cluster.runUntil(() -> cluster.living().stream().anyMatch(CannotServeTest::isClosed), 15 * SECOND))
+    assertThat(
+            cluster.runUntil(
+                () -> cluster.living().stream().anyMatch(CannotServeTest::isClosed), 15 * SECOND))
         .isFalse();
   }
 
