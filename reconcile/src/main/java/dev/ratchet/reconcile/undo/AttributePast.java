@@ -7,7 +7,6 @@ import dev.ratchet.history.ValueChange.Form;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Types;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,9 +61,14 @@ final class AttributePast {
         && past.isOrderKnown
         && words.stream().anyMatch(word -> !word.place().equals(word.event().stamp()))) {
       past = new AttributePast(meanings, mayLackChanges);
-      words.stream()
-          .sorted(Comparator.comparing(Word::isOfUndo).thenComparing(Word::place))
-          .forEach(past::take);
+      MergeOrder order = new MergeOrder(words, meanings);
+      for (Word word : order.words()) {
+        past.take(word);
+        if (word.counts() && order.isPresumed(word)) {
+          past.isOrderKnown = false;
+          past.hasRivals = true;
+        }
+      }
     }
     return past;
   }
