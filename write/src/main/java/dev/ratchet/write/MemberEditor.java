@@ -151,7 +151,7 @@ final class MemberEditor {
     Map<ReadKey, byte[]> kept = new LinkedHashMap<>();
     Stream.concat(
             stored.atLeast(MOST_KEPT_BYTES + changed.size()).stream(), pendingValues().stream())
-        .filter(value -> has(value) && !showsChange(value))
+        .filter(value -> shows(value) && !showsChange(value))
         .forEach(value ->
             kept.put(
                 value.key(),

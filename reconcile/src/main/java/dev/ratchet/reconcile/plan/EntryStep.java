@@ -95,6 +95,17 @@ public record EntryStep(
     return fate != JointPart.Fate.STAYS || name != null;
   }
 
+  /** The entries that have what it needs, its parent if that is deleted, and those below it. */
+  public LongStream mayWaitFor(Directory directory) {
+    LongStream holders = needs.stream().flatMapToLong(need -> LongStream.of(need.holders()));
+    if (fate == JointPart.Fate.GOES) {
+      return LongStream.of(directory.children(id, Integer.MAX_VALUE));
+    }
+    return name == null || directory.get(name.parent()) != null
+        ? holders
+        : LongStream.concat(holders, LongStream.of(name.parent()));
+  }
+
   boolean leaves(long parent) {
     return fate == JointPart.Fate.GOES || (name != null && name.parent() != parent);
   }

@@ -79,7 +79,7 @@ final class AttributePast {
     if (event.kind() == Event.Kind.UNDELETE && event.newName() == null && !word.isVoid()) {
       // It may have given the entry another name or number, and does not say so.
       isWhole &= !cells.values().removeIf(cell -> cell.byVoid == null);
-    } else if (event.author().isServer() && endsMemberships(event)) {
+    } else if (Lapses.isNotice(event) && !(word.isVoid() && meanings.areMembers())) {
       for (byte[] lapsed : change.before()) {
         cells.computeIfPresent(meanings.of(lapsed), (_, cell) -> cell.differs() ? cell : null);
       }
@@ -114,10 +114,6 @@ final class AttributePast {
 
   private Cell cellOf(byte[] form) {
     return Objects.requireNonNull(cells.get(meanings.of(form)));
-  }
-
-  private static boolean endsMemberships(Event event) {
-    return event.values().stream().anyMatch(it -> it.attribute().equals(Types.MEMBER_END.name()));
   }
 
   private Map<Object, Said> saidBy(ValueChange change) {
@@ -195,6 +191,7 @@ final class AttributePast {
       said.values().removeIf(AttributePast::isKept);
     }
     Stamp stamp = word.event().stamp();
+    boolean isNotice = Lapses.isNotice(word.event());
     lastVoidVersion = Math.max(lastVoidVersion, stamp.version());
     write(
         said,
@@ -202,6 +199,7 @@ final class AttributePast {
         (cell, left) -> {
           cell.setByVoid(left != null, stamp);
           cell.isByUndo = word.isOfUndo();
+          cell.isByEnd = isNotice;
         });
     isWhole |= form == Form.REPLACED && !meanings.areMembers();
   }
@@ -231,6 +229,9 @@ final class AttributePast {
             if ((said.get(cell.meaning) instanceof Said one && !isKept(one))
                 || cell.isThere == (left != null)) {
               set.accept(cell, left);
+            } else if (cell.isDue && cell.isByEnd && change.detail() == null) {
+              // Format 5 lists a member as kept for as long as it is stored.
+              set.accept(cell, null);
             } else if (cell.isDue && cell.isByUndo) {
               // It has crossed an undo's write, which must now be taken back.
               cell.isWanted = left != null;

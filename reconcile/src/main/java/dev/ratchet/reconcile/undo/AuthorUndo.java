@@ -78,9 +78,6 @@ public final class AuthorUndo {
     Set<AttributeType> unique = new Configuration(directory).uniqueTypes();
     UndoScope scope = new UndoScope(span, history, directory, unique, report::progress);
     scope.problems.forEach(report::problem);
-    if (scope.dependsOnUses()) {
-      var _ = scope.uses.search();
-    }
     UndoRun run =
         new UndoRun(
             directory,

@@ -34,6 +34,9 @@ final class Cell {
   /** Whether that was an undo's. */
   boolean isByUndo;
 
+  /** Whether it was the notice that a membership has ended. */
+  boolean isByEnd;
+
   /** The highest version of those changes. */
   long voidVersion;
 

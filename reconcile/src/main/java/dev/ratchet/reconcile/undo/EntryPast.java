@@ -6,6 +6,7 @@ import dev.ratchet.history.ValueChange;
 import dev.ratchet.history.ValueChange.Form;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Name;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,6 +35,7 @@ final class EntryPast {
   private final Map<String, AttributePast> attributes = new HashMap<>();
   private final Set<Long> versions = new HashSet<>(0);
   private final Directory directory;
+  private final Lapses lapses;
   private @Nullable Name name;
 
   /** Whether a void change has had the last word on the name, and whether the undo bears on any. */
@@ -45,6 +47,7 @@ final class EntryPast {
   EntryPast(long entry, EntryEvents events, UndoScope scope, Directory directory) {
     this.events = events;
     this.directory = directory;
+    lapses = new Lapses(directory);
     life = new Life(events, scope.uses.lastOf(entry));
     Set<Event> concerned = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Event event : events.all()) {
@@ -60,10 +63,16 @@ final class EntryPast {
     }
   }
 
-  /** A rename may have been the only reason to keep a value that it found. */
+  /**
+   * A rename may have been the only reason to keep a value that it found, and an end may have taken
+   * a member out.
+   */
   private Stream<String> attributesOf(Event event) {
     return Stream.concat(
-        event.values().stream().map(ValueChange::attribute),
+        Stream.concat(
+            event.values().stream().map(ValueChange::attribute),
+            Stream.ofNullable(Lapses.endsOf(event))
+                .flatMap(_ -> MemberKind.OF_ENTRIES.stream().map(MemberKind::attribute))),
         Stream.ofNullable(event.newName())
             .flatMap(given -> Rdn.of(given.rdn()).avas().stream())
             .map(ava -> directory.schema().type(ava.type().name()).name()));
@@ -74,6 +83,9 @@ final class EntryPast {
     Name givenUp = !isVoid && isNameDue && deletesOldName(event) ? name : null;
     followName(event, isVoid && event.kind() != Event.Kind.ADD, isConcerned);
     boolean bearsOnAll = event.kind() == Event.Kind.UNDELETE || event.kind() == Event.Kind.RENAME;
+    if (event.stamp().timeMillis() >= sinceMillis) {
+      lapses.take(event, isVoid);
+    }
     words.forEach((attribute, all) -> {
       // Spent ends are cleared away without an event, so the earlier ones say nothing.
       if (attribute.equals(Types.MEMBER_END.name()) && event.stamp().timeMillis() < sinceMillis) {
@@ -84,7 +96,9 @@ final class EntryPast {
               .filter(it -> it.attribute().equals(attribute))
               .findAny()
               .orElse(null);
-      if (change != null) {
+      if (change != null && Lapses.isNotice(event) && MemberKind.of(attribute) != null) {
+        lapses.words(event, change).forEach(all::add);
+      } else if (change != null) {
         all.add(word(event, change, isVoid, isConcerned, givenUp));
       } else if (bearsOnAll && !isVoid) {
         ValueChange none =

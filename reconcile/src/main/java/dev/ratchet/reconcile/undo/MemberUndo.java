@@ -15,6 +15,7 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.state.EntryState;
 import dev.ratchet.state.MemberLink;
 import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.store.Ids;
 import dev.ratchet.write.request.Mod;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,7 @@ final class MemberUndo {
   private static final int MEMBERS_A_WRITE = 10_000;
 
   /** How the directory has one member value. */
-  private record Held(boolean isThere, boolean isLinked, long version) {}
+  private record Held(boolean isThere, boolean isLinked, boolean wasLinked, long version) {}
 
   private final Subject subject;
   private final Entry group;
@@ -142,6 +143,12 @@ final class MemberUndo {
       }
     } else if (cell.isWanted && ends.hasPassed(text.entryIn(attr.type(), cell.value))) {
       edits.left.add("left out %s, whose time is up".formatted(shown(cell)));
+    } else if (cell.isByEnd
+        && cell.isWanted
+        && !held.wasLinked
+        && !edits.wouldGainRight(attr, cell.value)) {
+      // The notice does not say whether the value was older than its entry.
+      listAsDoubtful(cell);
     } else if (cell.isWanted
         && kind == MemberKind.MEMBER_UID
         && cell.removal instanceof Stamp removal
@@ -169,6 +176,7 @@ final class MemberUndo {
           group.hasValue(
               new Filter.Equal(attr, shown, attr.type().normalize(shown), Dn.parseOrNull(shown))),
           false,
+          false,
           cell.voidVersion);
     }
     Directory directory = run.directory();
@@ -186,6 +194,11 @@ final class MemberUndo {
       isThere |= group.hasMemberName(kind, key);
       version = Math.max(version, group.version(kind, key));
     }
-    return new Held(isThere, isLinked, version);
+    if (cell.isByEnd && directory.get(id) instanceof Entry live) {
+      // It may still be stored, until a server discards it at a version that the history lacks.
+      isThere &= Ids.contains(live.groups(), group.id());
+      version = Math.max(version, cell.voidVersion);
+    }
+    return new Held(isThere, isLinked, link != null, version);
   }
 }

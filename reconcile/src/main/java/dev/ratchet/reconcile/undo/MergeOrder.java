@@ -60,7 +60,8 @@ final class MergeOrder {
       Map<Object, Boolean> left = leftBy(edit.change());
       if (!left.isEmpty()
           && left.keySet().stream()
-              .allMatch(it -> editedLater.contains(it) || left.get(it).equals(found.contains(it)))) {
+              .allMatch(
+                  it -> editedLater.contains(it) || left.get(it).equals(found.contains(it)))) {
         seenBy.put(edit, replace);
         editedLater.addAll(left.keySet());
         presumes.merge(

@@ -19,7 +19,9 @@ import dev.ratchet.write.request.JointPart;
 import dev.ratchet.write.request.Mod;
 import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.WriteOptions;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +79,10 @@ final class PlaceUndo {
     long[] due = run.scope().bearingOnOthers();
     for (int round = 1; due.length > 0; round++) {
       makePlan(due);
+      if (round == 1 && takeUpWhatIsInTheWay()) {
+        due = run.scope().bearingOnOthers();
+        makePlan(due);
+      }
       heldBack.clear();
       heldBack.putAll(plan.obstacles());
       Set<Long> made = ConcurrentHashMap.newKeySet();
@@ -99,6 +105,26 @@ final class PlaceUndo {
         report.problem(dnOf(id), "not " + describe(step, false) + ": " + why);
       }
     });
+  }
+
+  /** An earlier undo may have left an entry that could go back only together with these. */
+  private boolean takeUpWhatIsInTheWay() {
+    Deque<EntryStep> blocked = new ArrayDeque<>();
+    plan.obstacles().keySet().forEach(id -> blocked.add(Objects.requireNonNull(plan.stepOf(id))));
+    boolean hasGrown = false;
+    while (blocked.poll() instanceof EntryStep step) {
+      for (long id : step.mayWaitFor(directory).toArray()) {
+        if (run.scope().takeUp(id)) {
+          hasGrown = true;
+          // The next plan reports what fails.
+          var _ = run.attempt(() -> Stream.ofNullable(stepOf(run.read(id))).forEach(blocked::add));
+        }
+      }
+    }
+    if (hasGrown) {
+      run.scope().followLives();
+    }
+    return hasGrown;
   }
 
   /** An entry that was there before the void changes has the first right to a name or a value. */

@@ -43,10 +43,11 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past, Joint
     EntryEvents events =
         EntryEvents.read(history, entry.id(), directory.schema(), scope.voids, scope.sinceMillis);
     EntryPast past = new EntryPast(entry.id(), events, scope, directory);
+    // Only for a birth that the scope knows has anyone looked for uses.
     boolean turns =
         scope.decidesLifeOf(entry.id())
             && (tombstone == null
-                ? past.life.isToGo()
+                ? past.life.isToGo() && scope.uses.hasVoidBirth(entry.id())
                 : past.life.isLive() && isDeletedByVoid(tombstone, events));
     JointPart.Fate fate =
         !turns

@@ -41,7 +41,13 @@ final class UndoScope {
   /** The entries that it may delete or undelete. */
   private final Set<Long> lives = new HashSet<>();
 
+  /** The spans of the earlier undos that count, and the entries that those bore on. */
+  private final List<UndoSpan> others;
+
+  private final long[] ofOthers;
+  private final History history;
   private boolean changesMarks;
+  private boolean knowsUses;
 
   UndoScope(
       UndoSpan undone,
@@ -50,14 +56,20 @@ final class UndoScope {
       Set<AttributeType> unique,
       Consumer<String> progress) {
     this.directory = directory;
+    this.history = history;
     this.unique = unique;
     VoidChanges earlier = VoidChanges.read(history);
     voids = earlier.after(undone);
     spans = voids.reachedFrom(undone);
     sinceMillis = spans.stream().mapToLong(UndoSpan::sinceMillis).min().orElseThrow();
     uses = new EntryUses(directory, history, voids, sinceMillis);
-    List<UndoSpan> others = voids.inForce().stream().filter(span -> !spans.contains(span)).toList();
-    others.forEach(span -> history.forEach(span.query(), uses::noteVoid));
+    others = voids.inForce().stream().filter(span -> !spans.contains(span)).toList();
+    Ids earlierEntries = new Ids();
+    forEachOfOthers(event -> {
+      uses.noteVoid(event);
+      earlierEntries.add(event.entry());
+    });
+    ofOthers = earlierEntries.sorted();
     for (UndoSpan span : spans) {
       var _ =
           history.forEach(
@@ -71,14 +83,46 @@ final class UndoScope {
                 }
               });
     }
-    if (!lives.isEmpty()) {
-      others.forEach(span -> history.forEach(span.query(), this::takeIfConcerned));
-    }
+    followLives();
+    lives.forEach(this::findUsesFor);
     // A later gap may hide a change that decides, or the mark of another undo.
     history
         .page(new Query(EntryId.CONFIG, null, sinceMillis, Long.MAX_VALUE, ""))
         .gaps()
         .forEach(gap -> problems.add(gap.sentence()));
+  }
+
+  private void forEachOfOthers(Consumer<Event> visitor) {
+    others.forEach(span -> history.forEach(span.query(), visitor));
+  }
+
+  /** Takes in the earlier void changes that name an entry whose life it decides. */
+  void followLives() {
+    if (!lives.isEmpty()) {
+      forEachOfOthers(this::takeIfConcerned);
+    }
+  }
+
+  /** An entry with a void birth stays or goes by what others have done with it. */
+  private void findUsesFor(long entry) {
+    if (!knowsUses && uses.hasVoidBirth(entry)) {
+      knowsUses = true;
+      var _ = uses.search();
+    }
+  }
+
+  /**
+   * Takes in all that earlier undos may have had to leave in an entry. False if that is nothing
+   * new.
+   */
+  boolean takeUp(long entry) {
+    if (!Ids.contains(ofOthers, entry) || !lives.add(entry)) {
+      return false;
+    }
+    entries.add(entry);
+    bearingOnOthers.add(entry);
+    findUsesFor(entry);
+    return true;
   }
 
   private void take(Event event, boolean followsUses) {
@@ -158,10 +202,5 @@ final class UndoScope {
   /** Those whose names, numbers, unique values or existence may change. */
   long[] bearingOnOthers() {
     return bearingOnOthers.sorted();
-  }
-
-  /** Whether any of its entries stays or goes by what others have done with it. */
-  boolean dependsOnUses() {
-    return lives.stream().anyMatch(uses::hasVoidBirth);
   }
 }

@@ -1,14 +1,19 @@
 package dev.ratchet.reconcile.undo;
 
+import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.write.fixture.WritableStore.delete;
 import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.schema.Times;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An undo and memberships that end. */
 class EndUndoTest extends UndoFixture {
@@ -55,13 +60,100 @@ class EndUndoTest extends UndoFixture {
     assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
   }
 
-  @Test
-  void aRenewalIsTakenBack() throws InterruptedException {
-    as(admin, nurseForAnHour(BOB));
+  private void letTwoHoursPass() throws InterruptedException {
     passOnBoth(7_200_000);
     while (!east.values(NURSES, "ratchetMemberEnd").isEmpty()) {
       Thread.sleep(5);
     }
+  }
+
+  private String endIn(int minutes, String dn) {
+    return modify(
+        NURSES,
+        "add: ratchetMemberEnd|ratchetMemberEnd: %s %s"
+            .formatted(Times.text(east.core.timeMillis() + minutes * 60_000L), dn));
+  }
+
+  @Test
+  void aMemberThatTheJobsEndHasTakenOutReturns() throws InterruptedException {
+    as(job, endIn(60, ANN), nurseForAnHour(BOB));
+    letTwoHoursPass();
+
+    assertThat(undo()).singleElement().asString().startsWith("UNDONE");
+
+    passOnBoth(7_200_000);
+    exchange();
+    assertThat(west.values(NURSES, "member")).containsExactly(ANN);
+    assertThat(undo()).isEmpty();
+  }
+
+  @Test
+  void itReturnsWithTheLaterEndThatItHad() throws InterruptedException {
+    as(admin, endIn(600, ANN));
+    List<String> ends = east.values(NURSES, "ratchetMemberEnd");
+    begin();
+    as(job, endIn(60, ANN));
+    letTwoHoursPass();
+
+    undo();
+
+    assertThat(east.values(NURSES, "member")).containsExactly(ANN);
+    assertThat(east.values(NURSES, "ratchetMemberEnd")).isEqualTo(ends);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itStaysOutIfItsOwnEndHasComeToo(boolean isExtended) throws InterruptedException {
+    as(admin, endIn(30, ANN));
+    String same =
+        modify(
+            NURSES,
+            "add: member|member: %s|-|add: ratchetMemberEnd|ratchetMemberEnd: %s"
+                .formatted(ANN, east.values(NURSES, "ratchetMemberEnd").getFirst()));
+    begin();
+    as(job, nurseForAnHour(BOB));
+    if (isExtended) {
+      as(job, endIn(60, ANN));
+    } else {
+      as(job, modify(NURSES, "delete: member|member: " + ANN), same);
+    }
+    letTwoHoursPass();
+
+    assertThat(undo()).noneMatch(line -> line.startsWith("PROBLEM"));
+
+    assertThat(east.values(NURSES, "member")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Format.FIFTH, Format.SIXTH})
+  void orIfSomeoneHasSinceReplacedTheMembers(int format) throws InterruptedException {
+    east.core.format = format;
+    as(job, endIn(60, ANN));
+    letTwoHoursPass();
+    as(admin, modify(NURSES, "replace: member|member: " + BOB));
+
+    undo();
+
+    assertThat(east.values(NURSES, "member")).containsExactly(BOB);
+  }
+
+  @Test
+  void orIfItWasOlderThanItsEntry() throws InterruptedException {
+    String eve = "uid=eve,o=h";
+    as(admin, modify(NURSES, "add: member|member: " + eve), person(eve));
+    begin();
+    as(job, endIn(60, eve));
+    letTwoHoursPass();
+
+    assertThat(undo()).singleElement().asString().startsWith("LEFT");
+
+    assertThat(east.values(NURSES, "member")).containsExactly(ANN);
+  }
+
+  @Test
+  void aRenewalIsTakenBack() throws InterruptedException {
+    as(admin, nurseForAnHour(BOB));
+    letTwoHoursPass();
     as(job, nurseForAnHour(BOB));
     assertThat(undo()).hasSize(1);
     assertThat(east.values(NURSES, "member")).doesNotContain(BOB);

@@ -13,6 +13,7 @@ import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.model.Format;
 import dev.ratchet.write.fixture.WritableStore;
 import dev.ratchet.write.request.WriteOptions;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -192,6 +193,60 @@ class SuccessiveUndoTest extends UndoFixture {
     undo();
 
     assertThat(east.values(BOB, "uid")).containsExactly("bob");
+  }
+
+  private static String[] swap(String one, String other) {
+    String spare = "uid=spare," + ICU;
+    return new String[] {
+      WritableStore.rename(one, "uid=spare", null),
+      WritableStore.rename(other, one.split(",")[0], null),
+      WritableStore.rename(spare, other.split(",")[0], null)
+    };
+  }
+
+  private void assertBothGoBackThoughTheOlderIsUndoneFirst(List<String> before) {
+    assertThat(undo()).anyMatch(line -> line.startsWith("PROBLEM"));
+    undone = ADMIN;
+
+    assertThat(undo()).noneMatch(line -> line.startsWith("PROBLEM"));
+
+    assertThat(shown(east)).isEqualTo(before);
+  }
+
+  @Test
+  void namesThatTwoJobsPassedOnGoBackTogether() {
+    String dee = "uid=dee," + ICU;
+    as(admin, person(dee));
+    begin();
+    List<String> before = shown(east);
+    as(job, swap(ANN, BOB));
+    as(admin, swap(BOB, dee));
+
+    assertBothGoBackThoughTheOlderIsUndoneFirst(before);
+  }
+
+  @Test
+  void aUnitThatOneJobDeletedReturnsWithWhatTheNextMovedToItsNamesake() {
+    String ward = "ou=ward,o=h";
+    as(admin, WritableStore.unit(ward), person("uid=dee," + ward));
+    as(admin, modify(ANN, "add: manager|manager: " + ward));
+    begin();
+    List<String> before = shown(east);
+    as(job, WritableStore.rename("uid=dee," + ward, "uid=dee", "o=h"), WritableStore.delete(ward));
+    as(admin, WritableStore.unit(ward), WritableStore.rename("uid=dee,o=h", "uid=dee", ward));
+
+    assertBothGoBackThoughTheOlderIsUndoneFirst(before);
+  }
+
+  @Test
+  void whatAnEarlierUndoLeftIsNoProblemOfAnUnrelatedOne() {
+    as(job, WritableStore.rename(BOB, "uid=wrong", null));
+    as(admin, person(BOB));
+    assertThat(undo()).anyMatch(line -> line.startsWith("PROBLEM"));
+    begin();
+    as(job, WritableStore.rename(ANN, "uid=other", null));
+
+    assertThat(undo()).allMatch(line -> line.startsWith("UNDONE " + ANN));
   }
 
   @Test
