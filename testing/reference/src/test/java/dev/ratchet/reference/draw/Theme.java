@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** What a history is about. A seed mixes a few, so that features meet and writes still collide. */
+@SuppressWarnings("ImmutableEnumChecker") // The lists are unmodifiable.
 enum Theme {
   VALUES("modify", "description mail displayName shadowMax sshPublicKey memberUid"),
   NAMES("add rename rename delete undelete modify", "uid ou cn"),

@@ -13,6 +13,7 @@ public final class Handles {
   private Handles() {}
 
   /** The kinds of entries that histories add. */
+  @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
   public enum Kind {
     PERSON('p', "inetOrgPerson", "extensibleObject"),
     UNIT('u', "organizationalUnit", "extensibleObject"),

@@ -94,7 +94,7 @@ final class Values {
   private static Cell decide(Attribute attribute, List<Word> words) {
     List<Word> standing =
         words.stream()
-            .filter(word -> words.stream().noneMatch(other -> beats(attribute, other, word)))
+            .filter(other -> words.stream().noneMatch(word -> beats(attribute, word, other)))
             .toList();
     List<String> spellings =
         standing.stream().map(Word::spelling).filter(it -> it != null).distinct().toList();
