@@ -23,6 +23,7 @@ from undo import Undo
 
 CLONES = 2
 RESERVE = 64 * MIB  # The default of min-free-space.
+DISK_FULL = "the disk has less than min-free-space"
 
 
 class Faults(
@@ -293,9 +294,20 @@ class Faults(
             disk.move_in()
         for room in self.random.sample([0, MIB, 30 * MIB], 3):
             self.settler.barrier()
+            writer = self.settler.connected(server)
+            warnings = self.host.log(server).count(DISK_FULL)
             with self.host.event("away", server), disk.filled(room):
-                self.wait(2, 2.5)
+                # Its port closes 2 s after it has noticed, so one write is sent sooner.
+                limit = self.host.recorder.now() + 2
+                while self.host.recorder.now() < limit:
+                    if self.host.log(server).count(DISK_FULL) > warnings:
+                        break
+                    time.sleep(0.05)
                 start = self.host.recorder.now()
+                if writer.ready():
+                    self.settler.mark(writer)
+                writer.close()
+                self.wait(2, 2.5)
                 self.settler.try_writes(server, 3)
                 if len(self.host.urls) > 2 and self.random.random() < 0.5:
                     self.outrun(server)

@@ -1,5 +1,9 @@
 """Faults that part a site from the others, or its servers from each other."""
 
+import errno
+import socket
+from urllib.parse import urlsplit
+
 import population as people
 from client import Client
 from moves import Moves
@@ -133,6 +137,10 @@ class Sites(Moves):
             self.await_advice(server, "ratchet remove")
             unready = not self.host.is_ready(server)
             self.host.told(server, "at /ready that it is alone", unready)
+            with socket.socket() as late:
+                url = urlsplit(self.host.urls[server])
+                closed = late.connect_ex((url.hostname, url.port)) == errno.ECONNREFUSED
+            self.host.told(server, "by a closed port that it is alone", closed)
         reader.close()
         self.settler.wait_for(server, "be ready", lambda: self.host.is_ready(server))
 

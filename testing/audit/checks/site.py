@@ -50,7 +50,7 @@ def minority_refuses(history: History) -> Verdict:
     """A server that reaches too few of its site answers no request."""
     verdict = Verdict()
     for event, op in history.during("outvoted"):
-        if op.kind != "copy" and op.code is not None:
+        if op.kind != "copy":
             answered = op.ok or op.code == INVALID_CREDENTIALS
             problem = f"{op.server} answered a {op.kind} without its site"
             verdict.expect(not answered, problem, event.line, op.line)
