@@ -22,6 +22,8 @@ import dev.ratchet.security.policy.Caller;
 import dev.ratchet.write.fixture.TwoStores;
 import dev.ratchet.write.request.Requester;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,13 @@ class DeskRightsTest extends TwoStores {
 
     east.save(delete(ANN));
     assertThat(String.join(" ", view().person(ann).actions())).isEqualTo(deleted);
+  }
+
+  @Test
+  void theHelpDeskCannotDisableWithoutItsButton() {
+    east.save(RULE + "help-desk|member: " + BOB);
+
+    assertThatThrownBy(() -> take(ANN, "disable", "")).hasMessageContaining("no right");
   }
 
   @Test
@@ -178,6 +187,22 @@ class DeskRightsTest extends TwoStores {
     take(CAT, "join", id(WARD));
 
     assertThat(east.values(WARD, "memberUid")).containsExactly("cat");
+  }
+
+  @Test
+  void aLargeGroupIsEditedWithoutBeingListed() {
+    own(
+        "posixGroup|objectClass: extensibleObject|gidNumber: 7000|memberUid: cat"
+            + IntStream.range(0, 5000)
+                .mapToObj(i -> "|memberUid: u" + i)
+                .collect(Collectors.joining()));
+    Desk.Group group = groups().group(id(WARD), "");
+    assertThat(group.tooLarge()).isTrue();
+    assertThat(group.members()).isEmpty();
+
+    take(CAT, "leave", id(WARD));
+
+    assertThat(east.values(WARD, "memberUid")).hasSize(5000).doesNotContain("cat");
   }
 
   private void own(String group) {

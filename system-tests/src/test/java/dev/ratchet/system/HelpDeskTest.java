@@ -200,11 +200,11 @@ class HelpDeskTest {
       fitsTheScreen("desk-cut");
 
       cluster.lab("partition", "s0", "s1,s2,s3").ok();
-      eventually(() -> {
-        browser.driver.navigate().refresh();
-        eventually(() -> assertThat(browser.text()).containsAnyOf("Sam Reed", "This server"));
-        assertThat(browser.text()).contains("Use another server's page").doesNotContain("remove");
-      });
+      cluster.awaitStatus("ratchet remove");
+      press("Unlock");
+      seesOutcome("Use another server's page");
+      sees("What is shown may be out of date");
+      assertThat(browser.text()).doesNotContain("remove");
     } finally {
       cluster.lab("heal").ok();
     }

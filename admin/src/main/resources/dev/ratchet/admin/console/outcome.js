@@ -8,6 +8,7 @@ import { el, withLocalTimes } from "./page.js";
  */
 export function outcomeLine(cards, draw) {
   const line = el("p", { id: "outcome", role: "status" });
+  const outdated = el("p", { className: "WARNING" }, "What is shown may be out of date.");
   /** @param {string} text */
   const refuse = (text) => {
     line.className = "refused";
@@ -26,7 +27,15 @@ export function outcomeLine(cards, draw) {
     } catch (error) {
       refuse(/** @type {Error} */ (error).message);
     }
-    await draw().finally(() => cards.removeAttribute("inert"));
+    try {
+      await draw();
+    } catch (error) {
+      // The next drawing replaces it with the cards.
+      cards.prepend(outdated);
+      throw error;
+    } finally {
+      cards.inert = false;
+    }
   };
   return { line, refuse, take };
 }
