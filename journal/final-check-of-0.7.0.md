@@ -49,8 +49,8 @@ A model traced them all again for 0.8.0.
 | Seeds | Outcome |
 |---|---|
 | The seven that are stuck after a `reopen`, with 73106746 | Each ends with a disk from the history that was given up. That is [fixed](reopened-histories.md). |
-| 71115511 and 72116328 | [No rule can tell](bugs/write-after-a-hidden-pause-is-dated-early.md) them from a wrong clock. |
+| 71115511 and 72116328 | [No rule can tell](bugs/write-after-a-hidden-pause-is-dated-early.md) them from a wrong clock, so they stay open. |
 | 72004785 | The checker asked too much. No client had seen that undelete, and a gate rightly skips an expired clone. Both checkers now share that excuse. |
-| 72128177 | A voter of the split site was reverted unseen, and forgot a new set of voters. That is [the stated limit](unseen-revert-and-rescues.md#a-server-of-the-site-itself-no-fix), of which the checker knew only the lists of members. |
+| 72128177 | A voter of the split site was reverted unseen, and forgot a new set of voters. That is [the stated limit](unseen-revert-and-rescues.md#a-server-of-the-site-itself-no-fix), of which the checker knew only the lists of members. It now also excuses a site that changes its members while one of them lacks a set of voters that it had synced. |
 
-The last four pass on 0.7.0 with the new checkers. 71031850 [has since been fixed](bugs/two-servers-without-the-time-wait-for-a-mount.md), and 71050018 [traced](bugs/stalling-disks-keep-changing-the-lists.md).
+The last two pass on 0.7.0 with the new checkers. 71031850 [has since been fixed](bugs/two-servers-without-the-time-wait-for-a-mount.md), and 71050018 [traced](bugs/stalling-disks-keep-changing-the-lists.md).

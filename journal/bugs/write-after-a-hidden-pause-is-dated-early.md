@@ -19,6 +19,7 @@ Each confirmation now carries its sender's time, in 6 bytes. On a leap of over 2
 Its own clock is 5 s ahead of what it is told. That is also what it sees when its own clock is wrong, and then it must take its peer's time.
 Its journal's last date plus its uptime would prove the pause in those two seeds. But that date may come from a run that had a fast clock and no cluster time, and it proves nothing about the time while the server was off.
 
-The checker used to excuse every write of a paused server until the cluster had settled. It now excuses a write, on any server, only if a peer that synced it was behind or lacked the time. Both seeds pass on 0.7.0 under that rule.
+The checker used to excuse every write of a paused server until the cluster had settled. It now does so only if a peer that synced the write was behind or lacked the time.
+For a while it excused such a write on any server, so that both seeds passed. A second model took that back: the guarantees excuse no early date after a pause, and the old checker did not excuse the server that starts. Both seeds stay open.
 
-**Tests.** `ClockHistoriesTest.noWriteThatAHiddenPauseHasDatedEarlyIsAcknowledged`, which `BrokenSilenceRulesTest` shows to fail without the rule, and `aServerThatStartsWithOnlyAPausedOneToAskTakesItsTime` for the limit.
+**Tests.** `ClockHistoriesTest.noWriteThatAHiddenPauseHasDatedEarlyIsAcknowledged`, which `BrokenSilenceRulesTest` shows to fail without the rule, and `aServerThatStartsWithOnlyAPausedOneToAskTakesItsTime`, which expects the check to fail, for what is open.

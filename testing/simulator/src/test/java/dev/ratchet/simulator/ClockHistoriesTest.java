@@ -1,6 +1,7 @@
 package dev.ratchet.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.ratchet.model.Write.Outcome;
@@ -84,9 +85,28 @@ class ClockHistoriesTest {
     }
   }
 
-  /** B cannot tell this from a jump of its own clock, which must not move the time. */
+  /**
+   * A known issue, so the check is expected to fail. B cannot tell this from a jump of its own
+   * clock, which must not move the time.
+   */
   @Test
   void aServerThatStartsWithOnlyAPausedOneToAskTakesItsTime() {
+    Story story = startedBesideAPausedServer();
+    assertThat(story.server("B").replica().timeMillis())
+        .isCloseTo(story.server("A").replica().timeMillis(), within(50L));
+    assertThatThrownBy(() -> assertIsRight(story, "B")).hasMessageContaining("wrongly by -");
+  }
+
+  @Test
+  void theTimeThatAStartTookFromAPausedServerIsPutRightByTheNextVoter() {
+    Story story = startedBesideAPausedServer();
+    story.server("C").start();
+    story.seconds(3);
+    assertIsRight(story, "A");
+    assertIsRight(story, "B");
+  }
+
+  private static Story startedBesideAPausedServer() {
     Story story = Story.of(3);
     story.server("C").crash();
     story.server("A").pause();
@@ -95,13 +115,7 @@ class ClockHistoriesTest {
     story.server("B").start();
     story.server("A").resumeHidden(false);
     story.seconds(5);
-    assertThat(story.server("B").replica().timeMillis())
-        .isCloseTo(story.server("A").replica().timeMillis(), within(50L));
-
-    story.server("C").start();
-    story.seconds(3);
-    assertIsRight(story, "A");
-    assertIsRight(story, "B");
+    return story;
   }
 
   @Test

@@ -39,7 +39,7 @@ public final class DatesAreRight implements Observer {
   @Override
   public void answered(Machine machine, SimRequest request, Outcome outcome) {
     if (request.fact() instanceof Fact write
-        && !unchecked.get(write.index())
+        && !(mayHaveMissedAPause(machine) && unchecked.get(write.index()))
         && !areWrongAlike(Machine::mostFast)
         && !areWrongAlike(Machine::mostSlow)) {
       // A server goes by its own clock if the others that it hears agree with that.
@@ -62,11 +62,13 @@ public final class DatesAreRight implements Observer {
     settledAt = living.getFirst().now();
   }
 
-  /** Only a peer that has kept the time through a hidden pause can show that a date is early. */
+  /**
+   * A known issue: only a peer that has kept the time can show a server that a hidden pause has
+   * made its dates early.
+   */
   @Override
   public void durable(Machine machine, Fact fact) {
     if (fact.edit() != null
-        && machines.stream().anyMatch(this::mayHaveMissedAPause)
         && machine.replica() instanceof Replica peer
         && !peer.run().equals(fact.change().origin())
         && (!peer.knowsTime()

@@ -38,6 +38,9 @@ public final class SiteShowsSavedWrites implements Observer {
     final BitSet facts = new BitSet();
     final List<Fact> proposals = new ArrayList<>();
     boolean givenUp;
+
+    /** It changed its members while one of them had forgotten, unseen, who may vote on that. */
+    boolean askedOldVoters;
   }
 
   private final World world;
@@ -103,20 +106,27 @@ public final class SiteShowsSavedWrites implements Observer {
     return request.sentAt() < reader.hiddenPauseEndedAt() + reader.timeToCount(lease)
         || reader.runsUnderOldToken()
         || siteOf(reader).givenUp
+        || siteOf(reader).askedOldVoters
         || wasForgottenUnseen(reader, change.fact)
         || envelope.mayBeMissed(change.fact)
         || reader.ignoresLeases();
   }
 
   /**
-   * A server of the site that went back unseen has forgotten what it vouched for, and the lists of
-   * members and of voters that it agreed to. A voter of another site is no excuse.
+   * A server of the site that went back unseen has forgotten what it vouched for, and the lists
+   * that it agreed to. A voter of another site is no excuse.
    */
   private boolean wasForgottenUnseen(Machine reader, Fact change) {
-    return Stream.of(List.of(change), siteOf(reader).proposals, voterProposals)
-        .flatMap(List::stream)
+    return Stream.concat(Stream.of(change), siteOf(reader).proposals.stream())
         .flatMap(fact -> envelope.forgotUnseen(fact).stream())
         .anyMatch(server -> server.site().equals(reader.site()));
+  }
+
+  private boolean hasForgottenVoters(String site) {
+    return voterProposals.stream()
+        .anyMatch(voters ->
+            envelope.forgotUnseen(voters).stream()
+                .anyMatch(it -> it.site().equals(site) && !it.held().get(voters.index())));
   }
 
   @Override
@@ -124,6 +134,7 @@ public final class SiteShowsSavedWrites implements Observer {
     Control record = fact.edit() == null ? Control.decode(fact.change().payload()) : null;
     if (record instanceof MemberRecord.Proposed) {
       siteOf(machine).proposals.add(fact);
+      siteOf(machine).askedOldVoters |= hasForgottenVoters(machine.site());
     } else if (record instanceof Control.Proposal) {
       voterProposals.add(fact);
     } else if (record instanceof Control.Departure gone
