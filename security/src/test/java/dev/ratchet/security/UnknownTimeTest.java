@@ -45,6 +45,18 @@ class UnknownTimeTest extends TimedGroupServers {
   }
 
   @Test
+  void butNotOneWhoseMembershipThatEndsGivesNoPolicyAndNoRole() {
+    edit(server, add(CAT), end(1, CAT));
+    server.save(
+        "dn: cn=strict,cn=config|objectClass: ratchetPolicy|pwdMaxFailure: 5|member: " + CAT);
+    server.core.knowsTime = false;
+    server.directory.published().knowsTime = server.core::knowsTime;
+
+    assertThat(server.bind(CAT, "pw").code()).isEqualTo(ResultCode.SUCCESS);
+    assertThat(server.bind(CAT, "wrong").code()).isEqualTo(ResultCode.INVALID_CREDENTIALS);
+  }
+
+  @Test
   void soDoesAPasswordThatExpiresButNotTheAdministrators() {
     server.save(policy("pwdMaxAge: 600"));
     server.save(set(BOB, "userPassword", "a new password"));

@@ -66,7 +66,7 @@ public record ShownEnds(EntryFinder lookup) {
 
   public boolean hasEnded(long group, GroupEnds ends, Entry member, long now) {
     Predicate<StoredEnd> counts = end -> counts(group, end, member);
-    if (Timeless.isAsked()
+    if (Timeless.isAskedOf(group)
         && ends.hasEnded(member.row(), Times.NEVER, counts)
             != ends.hasEnded(member.row(), Long.MIN_VALUE, counts)) {
       throw new BusyEntryException(BusyEntryException.NO_TIME);
@@ -109,7 +109,7 @@ public record ShownEnds(EntryFinder lookup) {
     return lookup.namesFor(
         group,
         () ->
-            ends.come(Timeless.isAsked() ? Times.NEVER : now)
+            ends.come(Timeless.isAskedOf(group) ? Times.NEVER : now)
                 .flatMap(end -> Stream.ofNullable(memberOf(end)))
                 .filter(member -> hasEnded(group, ends, member, now))
                 .mapToLong(Entry::id)

@@ -1,6 +1,7 @@
 package dev.ratchet.directory.entry;
 
 import dev.ratchet.directory.published.PublishedState;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * such as the one that applies changes, must go on.
  */
 public final class Timeless {
-  private static final ScopedValue<Boolean> ASKED = ScopedValue.newInstance();
+  private static final ScopedValue<LongPredicate> GROUPS = ScopedValue.newInstance();
 
   private Timeless() {}
 
@@ -19,12 +20,18 @@ public final class Timeless {
    */
   public static <T extends @Nullable Object> T ifUnknown(
       PublishedState published, Supplier<T> request) {
-    return published.knowsTime.getAsBoolean()
-        ? request.get()
-        : ScopedValue.where(ASKED, true).call(request::get);
+    return ifUnknown(published, _ -> true, request);
   }
 
-  static boolean isAsked() {
-    return ASKED.isBound();
+  /** The same, for a request to which only the members of those groups matter. */
+  public static <T extends @Nullable Object> T ifUnknown(
+      PublishedState published, LongPredicate groups, Supplier<T> request) {
+    return published.knowsTime.getAsBoolean()
+        ? request.get()
+        : ScopedValue.where(GROUPS, groups).call(request::get);
+  }
+
+  static boolean isAskedOf(long group) {
+    return GROUPS.isBound() && GROUPS.get().test(group);
   }
 }

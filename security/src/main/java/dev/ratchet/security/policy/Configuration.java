@@ -298,6 +298,14 @@ public final class Configuration {
     return inAny(group, current().entries.policies.forMembers());
   }
 
+  /** Whether it is an access rule or a policy for members, or is in one. */
+  public boolean leadsToRoleOrPolicy(long id) {
+    ConfigurationEntries config = current().entries;
+    return config.rules.containsKey(id)
+        || config.policies.forMembers().contains(id)
+        || (directory.get(id) instanceof Entry group && (privileged(group) || choosesPolicy(group)));
+  }
+
   private static boolean inAny(Entry entry, Set<Long> rules) {
     return !rules.isEmpty() && LongStream.of(entry.nestedGroups()).anyMatch(rules::contains);
   }

@@ -262,13 +262,18 @@ public final class Authenticator {
         .thenCompose(verdict -> whenDue(turn, new SignIn(entry, verdict), askedAt));
   }
 
-  /** A membership that ends can give the account its policy. */
+  /** A membership that ends can give the account its policy, or make it a service account. */
   private boolean needsTime(Entry entry) {
     try {
-      return Timeless.ifUnknown(directory.published(), () -> hasTimedTerms(entry));
+      return Timeless.ifUnknown(directory.published(), this::setsTerms, () -> hasTimedTerms(entry));
     } catch (BusyEntryException timedMembership) {
       return true;
     }
+  }
+
+  private boolean setsTerms(long group) {
+    return Timeless.ifUnknown(
+        directory.published(), () -> configuration.leadsToRoleOrPolicy(group));
   }
 
   private boolean hasTimedTerms(Entry entry) {
