@@ -33,9 +33,15 @@ That alone failed on real servers whose line suddenly took a second each way: th
 
 A sign-in is announced only if its server knows of guesses. So each server also remembers recent sign-ins, in 65,536 places, and announces one when an older guess turns up.
 
+## The upgrade
+
+Before format 6 a read-only server hears of no sign-ins elsewhere, so its count may hold typos that were not in a row. It used to keep that count in its file, and to send it once the format moved.
+On real servers, three typos at a clinic, each followed by a sign-in at the hub, then locked the account everywhere. That took a restart of all full servers together, which made them forget those sign-ins.
+Now only a server whose copy was made under format 6 keeps or sends its count. The switch to that copy starts the count again.
+
 ## What is left
 
 - A sign-in on one side of a cut does not end the guesses of the other if its server has restarted, or has reused its place, before the heal. Remembering every sign-in for good would be a write for each.
 - A lockout that a cut-off read-only server makes now holds everywhere after the heal, as a cut-off site's does.
-- The file is written ten times a second while sheets change, so a crash can lose the last guesses. A disk that may have gone back does not use it.
+- The file is written ten times a second while sheets change, so a crash can lose the last guesses, or in a cut the sign-in that ended them. A disk that may have gone back does not use it.
 - A connection that signed in during a cut still cannot write once its password has expired. No event helps: the source would have to give a ticket for an expired password on the follower's word.

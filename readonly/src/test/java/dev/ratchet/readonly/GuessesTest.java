@@ -12,8 +12,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchScope;
+import dev.ratchet.directory.Directory;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.follower.FollowerState;
+import dev.ratchet.readonly.follower.OldCopies;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -63,6 +65,26 @@ final class GuessesTest {
     assertThat(signIn(clinic, locked)).isEqualTo(INVALID_CREDENTIALS);
     guess(clinic, counted, "c");
     assertThat(signIn(clinic, counted)).isEqualTo(INVALID_CREDENTIALS);
+  }
+
+  /** Before format 6 it hears of no sign-ins elsewhere, so its typos need not be in a row. */
+  @Test
+  void aCopyFromBeforeFormatSixIsFetchedAnewAndItsCountsLockNobodyOut() throws Exception {
+    String name = person("upgrade");
+    clinic.cutOff();
+    clinic.stop();
+    OldCopies.backdate(clinic.data());
+    clinic.start();
+    clinic.awaitState(FollowerState.CUT_OFF);
+    Directory old = clinic.directory();
+    guess(clinic, name, "a", "b", "c");
+    clinic.block(List.of());
+    eventually(() -> assertThat(clinic.directory()).isNotSameAs(old));
+    heal();
+
+    assertThat(signIn(hub, name)).isEqualTo(SUCCESS);
+    clinic.cutOff();
+    assertThat(signIn(clinic, name)).isEqualTo(SUCCESS);
   }
 
   @Test

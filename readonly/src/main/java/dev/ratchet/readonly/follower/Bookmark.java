@@ -32,6 +32,12 @@ final class Bookmark {
   /** The added attributes of which it may hold values. */
   final Set<String> shown = new HashSet<>();
 
+  /**
+   * Whether it was made once the cluster had format 6. An older copy lacks the marks of locked
+   * passwords, and its server has counted guesses without hearing of the sign-ins between them.
+   */
+  boolean ofSixthFormat;
+
   long usn;
 
   /** The copy has all that this journal had up to there. */
@@ -57,6 +63,7 @@ final class Bookmark {
     mark.issued = SessionToken.decode(in.bytes());
     mark.blanked.addAll(in.texts());
     mark.shown.addAll(in.texts());
+    mark.ofSixthFormat = in.hasMore() && in.flag();
     return mark;
   }
 
@@ -64,7 +71,8 @@ final class Bookmark {
     ByteWriter out = new ByteWriter().varLong(Format.FOURTH);
     reached.write(out);
     out.list(heads(), Position::write).varLong(usn).bytes(issued.encode());
-    ReadOnlyDirectory.save(copy.path().resolve(FILE), out.texts(blanked).texts(shown));
+    out.texts(blanked).texts(shown);
+    ReadOnlyDirectory.save(copy.path().resolve(FILE), ofSixthFormat ? out.flag(true) : out);
   }
 
   Collection<Position> heads() {

@@ -76,12 +76,22 @@ final class Contacts implements AutoCloseable {
     return welcome;
   }
 
-  /** A link outlasts an upgrade of the cluster's format, and a rotation of its secret. */
-  void greetAgainIfDue(Contact source) throws IOException {
-    if (System.nanoTime() - greetedNanos > GREET_EVERY.toNanos()) {
+  /**
+   * A link outlasts an upgrade of the cluster's format, and a rotation of its secret. Returns
+   * whether it was due.
+   */
+  boolean greetAgainIfDue(Contact source) throws IOException {
+    boolean due = System.nanoTime() - greetedNanos > GREET_EVERY.toNanos();
+    if (due) {
       greetedNanos = System.nanoTime();
       var _ = greet(source.link());
     }
+    return due;
+  }
+
+  /** As of the last greeting. */
+  int clusterFormat() {
+    return home.lastWelcome().clusterFormat();
   }
 
   void confirmErasure(String address) {

@@ -140,7 +140,11 @@ final class FollowerRun implements Following.Host {
               accounts.guesses(),
               points);
       try (GuessFile guesses =
-          new GuessFile(data.file("guesses"), accounts.guesses(), gate.isSuspect())) {
+          new GuessFile(
+              data.file("guesses"),
+              accounts.guesses(),
+              gate.isSuspect(),
+              copy.mark.ofSixthFormat)) {
         served = new Served(puller, handle, security, relay, guesses);
         return follow(puller);
       }
@@ -162,7 +166,9 @@ final class FollowerRun implements Following.Host {
               contacts,
               uplink,
               puller,
-              offer -> new SeedFetch(data, offer, server.setup().stagingRoom()));
+              offer ->
+                  new SeedFetch(
+                      data, offer, contacts.clusterFormat(), server.setup().stagingRoom()));
       following = work;
       thread = StartStep.start("follow", () -> runToEnd(work));
       watch(puller);

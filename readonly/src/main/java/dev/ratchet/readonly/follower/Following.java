@@ -1,6 +1,7 @@
 package dev.ratchet.readonly.follower;
 
 import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.RunId;
 import dev.ratchet.platform.Failures;
@@ -218,7 +219,7 @@ final class Following {
     try {
       for (boolean first = true; !run.isEnding(); first = false) {
         contacts.requireUnblocked(source.address());
-        contacts.greetAgainIfDue(source);
+        boolean greeted = contacts.greetAgainIfDue(source);
         pull.next(run::pollAfter);
         if (!from.copy.fitsSchema() || from.copy.lacksTerms()) {
           pull.fallBehind();
@@ -234,12 +235,34 @@ final class Following {
           }
           homeAnswers = askHome(source.site());
         }
+        if ((first || greeted)
+            && !run.isEnding()
+            && !from.copy.mark.ofSixthFormat
+            && contacts.clusterFormat() >= Format.SIXTH) {
+          renewCopy(source, pull);
+        }
       }
     } catch (Refused e) {
       if (e.reason != Refused.Reason.NEEDS_SEED || !maySeed) {
         throw e;
       }
       seed(source, 0, "no source keeps all the changes that it lacks");
+    }
+  }
+
+  /**
+   * All followers ask at about the same time, so one that has to wait goes on with its old copy.
+   */
+  private void renewCopy(Contact source, Puller.Pull pull) throws IOException {
+    pull.fallBehind();
+    try {
+      seed(source, pull.usn(), "the cluster has a new format");
+    } catch (Refused e) {
+      if (e.reason != Refused.Reason.NOT_NOW) {
+        throw e;
+      }
+      dropFetch();
+      trouble = "";
     }
   }
 

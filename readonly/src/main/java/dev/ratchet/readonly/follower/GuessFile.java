@@ -24,11 +24,15 @@ final class GuessFile implements AutoCloseable {
   private long savedChange;
   private boolean erased;
 
-  /** A disk that may have gone back lacks the sign-ins that have ended its counts. */
-  GuessFile(Path file, GuessExchange guesses, boolean suspect) throws IOException {
+  /**
+   * A disk that may have gone back lacks the sign-ins that have ended its counts. So do counts that
+   * are not {@code shared}, which are therefore never kept.
+   */
+  GuessFile(Path file, GuessExchange guesses, boolean suspect, boolean shared) throws IOException {
     this.file = file;
     this.guesses = guesses;
-    if (suspect) {
+    erased = !shared;
+    if (suspect || !shared) {
       ReadOnlyDirectory.erase(file);
     }
     ReadOnlyDirectory.load(file).ifPresent(in -> guesses.take(in.bytes(), _ -> true));

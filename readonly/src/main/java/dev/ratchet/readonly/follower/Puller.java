@@ -124,7 +124,7 @@ final class Puller {
       room.require(0);
       long askedNanos = System.nanoTime();
       GuessExchange.Page own =
-          source.format() < Format.SIXTH
+          !copy.mark.ofSixthFormat || source.format() < Format.SIXTH
               ? new GuessExchange.Page(new byte[0], 0)
               : guesses.after(guessesSent, _ -> true);
       Messages.News news = poll(after -> pollAfter.apply(after).with(own.bytes()));

@@ -3,6 +3,7 @@ package dev.ratchet.readonly.follower;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.disk.ReadOnlyDirectory;
 import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.Format;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Link;
@@ -45,10 +46,11 @@ final class SeedFetch implements AutoCloseable {
   private long tableBytes;
   private boolean installed;
 
-  SeedFetch(ReadOnlyDirectory data, Messages.SeedOffer offer, StagingRoom room) {
+  SeedFetch(ReadOnlyDirectory data, Messages.SeedOffer offer, int clusterFormat, StagingRoom room) {
     this.offer = offer;
     this.room = room;
     mark = new Bookmark(offer.seed(), offer.heads());
+    mark.ofSixthFormat = clusterFormat >= Format.SIXTH;
     try {
       folder = data.stage();
       base =

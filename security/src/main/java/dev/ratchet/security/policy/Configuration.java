@@ -303,7 +303,8 @@ public final class Configuration {
     ConfigurationEntries config = current().entries;
     return config.rules.containsKey(id)
         || config.policies.forMembers().contains(id)
-        || (directory.get(id) instanceof Entry group && (privileged(group) || choosesPolicy(group)));
+        || (directory.get(id) instanceof Entry group
+            && (privileged(group) || choosesPolicy(group)));
   }
 
   private static boolean inAny(Entry entry, Set<Long> rules) {
