@@ -114,9 +114,9 @@ public final class FormerTypes {
   long addedAsName(String one, String other) {
     OptionalLong alone = lastWithout(one, other);
     OptionalLong otherAlone = lastWithout(other, one);
-    return forgottenMillis > 0 || alone.isPresent() == otherAlone.isPresent()
+    return forgottenMillis > 0 || (alone.isPresent() && otherAlone.isPresent())
         ? Long.MAX_VALUE
-        : alone.orElseGet(otherAlone::getAsLong);
+        : alone.orElse(otherAlone.orElse(0));
   }
 
   /** When the last definition ended that had the name, and lacked the other. */

@@ -138,6 +138,8 @@ class ServiceKeysTest extends TwoServers {
       }
     }
     assertThat(server.values(BOB, NT)).isEqualTo(stays ? List.of(HASH) : List.of());
+    server.save(set(BOB, "userPassword", hash("next")));
+    assertThat(server.values(BOB, NT)).isEmpty();
   }
 
   @Test

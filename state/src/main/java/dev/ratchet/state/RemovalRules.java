@@ -55,9 +55,13 @@ public final class RemovalRules {
     return new Edit.RemovedSpellings(attr.name(), hashes.stream().distinct().toList());
   }
 
-  /** One of the value's own version does not end it: that is the change which respelt it. */
-  boolean end(Element value) {
-    return anyFrom(value.stamp().placeVersion() + 1, value, _ -> true);
+  /** The version of the last removal that was equal to the value by its own rule, or -1. */
+  long lastRemoval(byte[] value) {
+    long last = -1;
+    for (MatchingRule rule : used.keySet()) {
+      last = Math.max(last, condensed.versionOf(hash(rule, value)));
+    }
+    return last;
   }
 
   /** Whether the removal is recorded, and not under this rule. */

@@ -29,62 +29,79 @@ public final class Spellings {
   private static final byte[] BOUND = EntryId.RDN_TYPE.getBytes(UTF_8);
 
   private record NormalForm(MatchingRule rule, ByteBuffer value) {
-    NormalForm(RulePeriod period, Element element) {
-      this(period.rule(), ByteBuffer.wrap(period.normalize(element.value())));
+    NormalForm(RulePeriod period, byte[] value) {
+      this(period.rule(), ByteBuffer.wrap(period.normalize(value)));
     }
   }
 
-  private Spellings() {}
+  private final StampedValues set;
+  private final AttributeType type;
+  private final RemovalRules rules;
+  private final Map<NormalForm, Stamp> removed = new HashMap<>();
+
+  /** Tells which values the set's removals end, each by the rule that it was made under. */
+  public Spellings(StampedValues set, AttributeType type) {
+    this.set = set;
+    this.type = type;
+    rules = new RemovalRules(set);
+    for (Element element : set.elements()) {
+      if (ruleOf(element, type, rules) instanceof RulePeriod period) {
+        removed.put(new NormalForm(period, element.value()), element.stamp());
+      }
+    }
+  }
 
   /** The present elements, apart from those that were removed later in another spelling. */
   public static List<Element> standing(StampedValues set, AttributeType type) {
-    boolean respelled = !Edit.perValue(set.name());
-    RemovalRules rules = new RemovalRules(set);
-    Map<NormalForm, Stamp> removed = new HashMap<>();
-    for (Element element : respelled ? set.elements() : List.<Element>of()) {
-      if (ruleOf(element, type, rules) instanceof RulePeriod period) {
-        removed.put(new NormalForm(period, element), element.stamp());
-      }
-    }
+    Spellings spellings = Edit.perValue(set.name()) ? null : new Spellings(set, type);
     List<Element> standing = new ArrayList<>();
     for (Element element : set.elements()) {
-      if (element.present()
-          && !(respelled && (isEnded(element, set, type, removed) || rules.end(element)))) {
+      if (element.present() && (spellings == null || !spellings.end(element))) {
         standing.add(element);
       }
     }
     return standing;
   }
 
-  private static boolean isEnded(
-      Element element, StampedValues set, AttributeType type, Map<NormalForm, Stamp> removed) {
-    for (RulePeriod period : type.rulePeriods()) {
-      if (removed.get(new NormalForm(period, element)) instanceof Stamp end
-          && end.beats(element.stamp())) {
-        return true;
-      }
-    }
-    return isCondensed(element, type, set);
+  /** A removal of the element's own version does not end it: that change respelt it. */
+  private boolean end(Element element) {
+    return (lastRemoval(element.value()) instanceof Stamp end && end.beats(element.stamp()))
+        || lastCondensed(element.value()) > element.stamp().placeVersion();
   }
 
-  /**
-   * A merge has dropped the element already if its own bytes are among the condensed. A removal of
-   * the element's own version does not end it: that is the change which respelt it.
-   */
-  private static boolean isCondensed(Element element, AttributeType type, StampedValues set) {
-    if (set.condensed().size() == 0) {
-      return false;
-    }
+  /** Of those that still have their stamps, and are known to be of an equal value. */
+  public @Nullable Stamp lastRemoval(byte[] value) {
+    Stamp last = null;
     for (RulePeriod period : type.rulePeriods()) {
-      byte[] normal = period.normalize(element.value());
-      long removal = set.condensed().versionOf(Removals.hash(normal));
-      if (!Arrays.equals(normal, element.value())
-          && removal > element.stamp().placeVersion()
-          && period.includes(removal + 1)) {
-        return true;
+      if (removed.get(new NormalForm(period, value)) instanceof Stamp end
+          && (last == null || end.beats(last))) {
+        last = end;
       }
     }
-    return false;
+    return last;
+  }
+
+  /** The version of the last condensed removal of an equal value, or -1. */
+  public long lastCondensed(byte[] value) {
+    return Math.max(rules.lastRemoval(value), condensedNormalForm(value, type, set));
+  }
+
+  /** A merge has dropped an element already if its own bytes are among the condensed. */
+  private static long condensedNormalForm(byte[] value, AttributeType type, StampedValues set) {
+    long last = -1;
+    for (RulePeriod period :
+        set.condensed().size() == 0 ? List.<RulePeriod>of() : type.rulePeriods()) {
+      byte[] normal = period.normalize(value);
+      long removal = set.condensed().versionOf(Removals.hash(normal));
+      if (!Arrays.equals(normal, value) && period.includes(removal + 1)) {
+        last = Math.max(last, removal);
+      }
+    }
+    return last;
+  }
+
+  private static boolean isCondensed(Element element, AttributeType type, StampedValues set) {
+    return condensedNormalForm(element.value(), type, set) > element.stamp().placeVersion();
   }
 
   /**

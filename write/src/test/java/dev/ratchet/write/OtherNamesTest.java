@@ -78,6 +78,39 @@ class OtherNamesTest extends TwoStores {
     assertMerged("tag", (left + " one").split(" ", -1));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "replace: badge|badge: 2, 2",
+    "add: badge|badge: one|-|delete: badge|badge: one, also"
+  })
+  void soDoesOneThatKnewBothNamesInTheOtherOrder(String edit, String left) {
+    save(
+        east,
+        define("( 'badge' 'tag' )", TEXT),
+        modify(BOB, "add: objectClass|objectClass: extensibleObject"));
+    exchange();
+    save(east, define("( 'tag' 'badge' )", TEXT), modify(BOB, "add: tag|tag: one|tag: also"));
+    save(west, modify(BOB, edit));
+    assertMerged("tag", left);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "caseIgnoreMatch, caseExactMatch, ONE, 0",
+    "caseIgnoreMatch, caseExactMatch, one, 0",
+    "caseExactMatch, caseIgnoreMatch, ONE, 0 one",
+    "caseExactMatch, caseIgnoreMatch, one, 0"
+  })
+  void aDeleteUnderTheOldNameGoesByItsOwnServersRule(
+      String oldRule, String newRule, String deleted, String left) {
+    defined(TEXT.replace("caseIgnoreMatch", oldRule), "badge: 0");
+    save(east, define("( 'tag' 'badge' )", TEXT.replace("caseIgnoreMatch", newRule)));
+    save(east, modify(BOB, "add: tag|tag: one"));
+    save(west, modify(BOB, "add: badge|badge: " + deleted));
+    save(west, modify(BOB, "delete: badge|badge: " + deleted));
+    assertMerged("tag", left.split(" ", -1));
+  }
+
   @Test
   void aReplaceUnderTheNewNameEndsAnUnseenValueUnderTheOld() {
     defined(TEXT, "badge: 0");

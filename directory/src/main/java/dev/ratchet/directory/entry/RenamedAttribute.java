@@ -25,13 +25,14 @@ import org.jspecify.annotations.Nullable;
  * have known.
  */
 final class RenamedAttribute {
-  /** What the record holds under one name. The removals go by normal form. */
+  /** What the record holds under one name. The removals go by their bytes. */
   private record Part(
       String name,
       List<Map.Entry<byte[], Stamp>> values,
       @Nullable Stamp replaced,
       Map<ByteBuffer, Stamp> removed,
-      Removals condensed) {}
+      Removals condensed,
+      @Nullable Spellings spellings) {}
 
   private final AttributeType type;
   private final Schema schema;
@@ -83,15 +84,15 @@ final class RenamedAttribute {
     switch (attribute) {
       case AttributeState.Whole whole -> {
         whole.values().forEach(value -> values.add(Map.entry(value, whole.stamp())));
-        parts.add(new Part(name, values, whole.stamp(), removed, Removals.NONE));
+        parts.add(new Part(name, values, whole.stamp(), removed, Removals.NONE, null));
       }
       case StampedValues set -> {
         Spellings.standing(set, type).forEach(it -> values.add(Map.entry(it.value(), it.stamp())));
         set.elements().stream()
             .filter(Spellings::isRemoval)
-            .forEach(it -> removed.put(normal(it.value()), it.stamp()));
+            .forEach(it -> removed.put(ByteBuffer.wrap(it.value()), it.stamp()));
         Stamp replaced = RemovedValues.hasForgotten(set) ? null : set.replaced();
-        parts.add(new Part(name, values, replaced, removed, set.condensed()));
+        parts.add(new Part(name, values, replaced, removed, set.condensed(), new Spellings(set, type)));
       }
     }
   }
@@ -103,6 +104,7 @@ final class RenamedAttribute {
       for (var value : part.values) {
         boolean isEnded =
             parts.stream()
+                .filter(other -> !other.name.equals(part.name))
                 .anyMatch(other ->
                     lastEnding(other, value.getKey(), value.getValue())
                         >= schema.addedAsName(part.name, other.name));
@@ -120,8 +122,9 @@ final class RenamedAttribute {
     long condensed =
         Math.max(
             part.condensed.versionOf(Removals.hash(value)),
-            part.condensed.versionOf(Removals.hash(type.normalize(value))));
-    return Stream.of(part.replaced, part.removed.get(normal(value)))
+            part.spellings == null ? -1 : part.spellings.lastCondensed(value));
+    Stamp respelt = part.spellings == null ? null : part.spellings.lastRemoval(value);
+    return Stream.of(part.replaced, part.removed.get(ByteBuffer.wrap(value)), respelt)
         .flatMap(Stream::ofNullable)
         .filter(edit -> edit.beats(written) && edit.timeMillis() > written.timeMillis())
         .mapToLong(Stamp::timeMillis)
