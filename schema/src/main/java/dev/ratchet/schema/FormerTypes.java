@@ -40,6 +40,11 @@ public final class FormerTypes {
   /** By the keys of their names and OIDs. A stand-in is here even if it has not been removed. */
   private final Map<String, List<Former>> formers = new HashMap<>();
 
+  /**
+   * The same for the others that are stored. Of two that were added across a cut, only one holds.
+   */
+  private final Map<String, List<Former>> stored = new HashMap<>();
+
   /** By the keys of their names. */
   private final Map<String, List<RulePeriod>> notedRules = new HashMap<>();
 
@@ -52,8 +57,10 @@ public final class FormerTypes {
       Map<String, Long> addedMillis, Map<String, Long> removedMillis, long forgottenMillis) {
     this.addedMillis = addedMillis;
     this.forgottenMillis = forgottenMillis;
-    removedMillis.forEach(this::add);
-    addedMillis.keySet().stream().filter(Definitions::isStandIn).forEach(text -> add(text, 0));
+    removedMillis.forEach((text, untilMillis) -> add(text, untilMillis, formers));
+    addedMillis
+        .keySet()
+        .forEach(text -> add(text, 0, Definitions.isStandIn(text) ? formers : stored));
   }
 
   /** What a change of definitions stores among the removed ones, to note a type's rule so far. */
@@ -79,7 +86,7 @@ public final class FormerTypes {
     }
   }
 
-  private void add(String text, long untilMillis) {
+  private void add(String text, long untilMillis, Map<String, List<Former>> byName) {
     Matcher note = NOTED.matcher(text);
     if (note.matches()) {
       addRule(note, untilMillis);
@@ -89,7 +96,7 @@ public final class FormerTypes {
       var definition = new AttributeTypeDefinition(text);
       Former former = new Former(definition, Definitions.isStandIn(text) ? 0 : untilMillis);
       for (String name : namesAndOid(definition).toList()) {
-        formers.computeIfAbsent(StringPrep.key(name), _ -> new ArrayList<>(1)).add(former);
+        byName.computeIfAbsent(StringPrep.key(name), _ -> new ArrayList<>(1)).add(former);
       }
     } catch (LDAPException malformed) {
       // It never held.
@@ -106,7 +113,7 @@ public final class FormerTypes {
   }
 
   boolean wasFirstName(String name) {
-    return under(name).stream()
+    return everUnder(name)
         .anyMatch(former -> former.definition.getNameOrOID().equalsIgnoreCase(name));
   }
 
@@ -121,7 +128,7 @@ public final class FormerTypes {
 
   /** When the last definition ended that had the name, and lacked the other. */
   private OptionalLong lastWithout(String name, String other) {
-    return under(name).stream()
+    return everUnder(name)
         .filter(former -> namesAndOid(former.definition).noneMatch(other::equalsIgnoreCase))
         .mapToLong(Former::untilMillis)
         .max();
@@ -165,6 +172,11 @@ public final class FormerTypes {
 
   private List<Former> under(String name) {
     return isEmpty() ? List.of() : formers.getOrDefault(StringPrep.key(name), List.of());
+  }
+
+  private Stream<Former> everUnder(String name) {
+    return Stream.concat(
+        under(name).stream(), stored.getOrDefault(StringPrep.key(name), List.of()).stream());
   }
 
   private static Stream<String> namesAndOid(AttributeTypeDefinition definition) {

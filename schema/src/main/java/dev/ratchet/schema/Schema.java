@@ -179,8 +179,8 @@ public final class Schema {
   }
 
   /**
-   * For two names of one type, the time at which the attribute that had one got the other too. 0
-   * if it has always had both, and {@link Long#MAX_VALUE} if they may once have been two attributes.
+   * For two names of one type, the time at which the attribute that had one got the other too. 0 if
+   * it has always had both, and {@link Long#MAX_VALUE} if they may once have been two attributes.
    */
   public long addedAsName(String one, String other) {
     return formerTypes.addedAsName(one, other);

@@ -92,7 +92,8 @@ final class RenamedAttribute {
             .filter(Spellings::isRemoval)
             .forEach(it -> removed.put(ByteBuffer.wrap(it.value()), it.stamp()));
         Stamp replaced = RemovedValues.hasForgotten(set) ? null : set.replaced();
-        parts.add(new Part(name, values, replaced, removed, set.condensed(), new Spellings(set, type)));
+        parts.add(
+            new Part(name, values, replaced, removed, set.condensed(), new Spellings(set, type)));
       }
     }
   }
