@@ -4,6 +4,7 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.Invariant;
 import dev.ratchet.model.Lift;
 import dev.ratchet.model.RequestStage;
@@ -275,6 +276,11 @@ final class Attempt implements Write {
       edits = YieldingEdits.ofKeptVersions(edits, before);
       if (reads.stamping().yields() && version > seen) {
         edits = YieldingEdits.ofBackdated(edits, checked, condition, leastOfAccount);
+      } else if (needsOwner() && draft.format() < Format.SIXTH) {
+        boolean inConfiguration = !job.update().dn().isWithin(directory.base());
+        edits =
+            new LeastVersions(checked, condition, stamp, leastOfAccount, inConfiguration)
+                .placed(edits, job.update().mods());
       } else if (needsOwner()) {
         ConditionalEdits placement = new ConditionalEdits(checked, condition, stamp, date, draft);
         edits = placement.placed(edits, job.update().mods(), leastOfAccount);

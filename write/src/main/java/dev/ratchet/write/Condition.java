@@ -4,8 +4,10 @@ import dev.ratchet.model.Cell;
 import dev.ratchet.model.WriteNotice;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
+import dev.ratchet.state.change.Edit;
 import dev.ratchet.write.request.Mod;
 import dev.ratchet.write.request.ParsedWrite;
 import java.util.List;
@@ -56,6 +58,26 @@ record Condition(
 
   boolean isSecretOrView(AttributeType type) {
     return secret.test(type) || type.view() != null;
+  }
+
+  /** Whether these edits replace a part of the account that it has read. */
+  boolean movesAccount(List<Edit> edits, Schema schema) {
+    return edits.stream()
+        .filter(Edit.Replace.class::isInstance)
+        .map(edit -> schema.attr(((Edit.Replace) edit).attribute()).type())
+        .anyMatch(type -> isOfAccount(type) && reads(type));
+  }
+
+  /**
+   * Whether a replace follows what was read. So does all that the server writes along with the
+   * account, except a lockout. That is ordered by its time: see {@code LaterLockout}.
+   */
+  boolean placesReplace(AttributeType type, boolean movesAccount, List<Mod> asked) {
+    boolean goesAlong =
+        movesAccount
+            && (isOfAccount(type)
+                || asked.stream().noneMatch(mod -> mod.attr().type().equals(type)));
+    return !type.equals(Types.LOCKOUT_END) && (goesAlong || reads(type));
   }
 
   /** What the owner must announce for these mods of an entry. */

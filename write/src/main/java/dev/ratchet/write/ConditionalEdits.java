@@ -1,10 +1,7 @@
 package dev.ratchet.write;
 
-import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.model.Cell;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Lift;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Step;
@@ -12,8 +9,6 @@ import dev.ratchet.model.Versions;
 import dev.ratchet.model.Write;
 import dev.ratchet.model.WriteNotice;
 import dev.ratchet.schema.AttributeType;
-import dev.ratchet.schema.Types;
-import dev.ratchet.state.AttributeState;
 import dev.ratchet.state.EntryState;
 import dev.ratchet.state.MemberLink;
 import dev.ratchet.state.StampedValues.Element;
@@ -46,7 +41,6 @@ final class ConditionalEdits {
   private final Stamp stamp;
   private final long dateMillis;
   private final List<WriteNotice> shown;
-  private final int format;
   private final Map<String, LastWords> words = new HashMap<>();
   private final List<Edit> following = new ArrayList<>(0);
   private final List<Lift> lifts = new ArrayList<>();
@@ -63,7 +57,6 @@ final class ConditionalEdits {
     this.stamp = stamp;
     this.dateMillis = dateMillis;
     shown = draft.notices();
-    format = draft.format();
   }
 
   /**
@@ -72,15 +65,7 @@ final class ConditionalEdits {
    * @param leastOfAccount see {@link LastWords#forAccount}
    */
   List<Edit> placed(List<Edit> edits, List<Mod> asked, long leastOfAccount) {
-    if (format < Format.SIXTH) {
-      return edits.stream().map(this::withoutSteps).toList();
-    }
-    boolean movesAccount =
-        edits.stream()
-            .anyMatch(edit ->
-                edit instanceof Edit.Replace it
-                    && condition.isOfAccount(type(it.attribute()))
-                    && condition.reads(type(it.attribute())));
+    boolean movesAccount = condition.movesAccount(edits, before.schema());
     for (Edit edit : edits) {
       if (edit instanceof Edit.Value it
           && !it.present()
@@ -111,12 +96,7 @@ final class ConditionalEdits {
       Edit.Replace edit, boolean movesAccount, List<Mod> asked, long leastOfAccount) {
     String name = edit.attribute();
     AttributeType type = type(name);
-    boolean goesAlong =
-        movesAccount
-            && (condition.isOfAccount(type)
-                || asked.stream().noneMatch(mod -> mod.attr().type().equals(type)));
-    if (type.equals(Types.LOCKOUT_END) || !(goesAlong || condition.reads(type))) {
-      // Lockouts are ordered by their times: see LaterLockout.
+    if (!condition.placesReplace(type, movesAccount, asked)) {
       return edit;
     }
     LastWords read = words(name);
@@ -206,32 +186,6 @@ final class ConditionalEdits {
             && steppedRemovals.get(name) instanceof Long version
         ? new Edit.Condense(name, Removals.of(hashes, version))
         : edit;
-  }
-
-  /**
-   * While a server may be left that knows no steps, a replace of an ordinary attribute keeps the
-   * version that it read, and wins by its time. Servers compare the versions of the others with
-   * renames, sign-ins or each other, so those are written plainly.
-   */
-  private Edit withoutSteps(Edit edit) {
-    if (!(edit instanceof Edit.Replace(String name, List<byte[]> values))
-        || !condition.reads(type(name))
-        || !isOrdinary(type(name))) {
-      return edit;
-    }
-    Edit kept = new Edit.Restate(name, Math.max(1, before.version(name)), values);
-    return before.state().attribute(name) instanceof AttributeState held
-            && !(held instanceof AttributeState.Whole whole
-                && kept.stampIn(stamp).beats(whole.stamp()))
-        ? new Edit.Restate(name, held.version() + 1, values)
-        : kept;
-  }
-
-  private boolean isOrdinary(AttributeType type) {
-    return !condition.isOfAccount(type)
-        && !Catalog.followsNames(type)
-        && !type.equals(BoundUrls.ATTR.type())
-        && !type.name().startsWith("oath");
   }
 
   private LastWords words(String name) {

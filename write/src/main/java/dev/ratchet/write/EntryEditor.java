@@ -232,7 +232,7 @@ final class EntryEditor {
     Map<ReadKey, Stamp> memberStamps = new HashMap<>(0);
     for (MemberEditor editor : members.values()) {
       version = Math.max(version, editor.finish(edits, reads.idleEdits()));
-      if (reads.stamping().isPlaced(editor.attr().type()) || reads.stamping().yields()) {
+      if (reads.stamping().condition().reads(editor.attr().type()) || reads.stamping().yields()) {
         editor.noteStamps(memberStamps);
       }
     }

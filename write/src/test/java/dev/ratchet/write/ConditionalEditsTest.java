@@ -13,6 +13,7 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.PasswordDate;
 import dev.ratchet.model.Change;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.Lift;
 import dev.ratchet.write.fixture.WritableStore;
 import dev.ratchet.write.request.WriteOptions;
@@ -22,6 +23,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -308,6 +310,74 @@ class ConditionalEditsTest {
       }
       here.core.pass(random.nextInt(3));
       there.core.pass(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"description", "member", "sshPublicKey", "seeAlso"})
+  void aRemovalOfOneValue(String attribute) throws Exception {
+    plain(here, "add", attribute, BOB);
+    plain(here, "add", attribute, CAT);
+    merge();
+    plain(there, "delete", attribute, CAT);
+    plain(there, "add", attribute, CAT);
+    conditional("delete", attribute, CAT);
+    assertThat(here.values(NURSES, attribute)).doesNotContain(CAT);
+
+    merge();
+    assertThat(here.values(NURSES, attribute)).contains(CAT);
+  }
+
+  /** The same must hold while a server may be left that knows no steps. */
+  @Nested
+  class DuringTheUpgrade {
+    private final ConditionalEditsTest same = ConditionalEditsTest.this;
+
+    @BeforeEach
+    void keepTheFormat() {
+      here.core.format = Format.FIFTH;
+      there.core.format = Format.FIFTH;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"description", "manager", "userPassword"})
+    void aReplace(String attribute) throws Exception {
+      same.aReplace(attribute);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"description", "member", "memberUid", "sshPublicKey", "seeAlso"})
+    void anEditOfOneValue(String attribute) throws Exception {
+      same.anEditOfOneValue(attribute);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"description", "member", "sshPublicKey", "seeAlso"})
+    void aRemovalOfOneValue(String attribute) throws Exception {
+      same.aRemovalOfOneValue(attribute);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"manager", "userPassword"})
+    void aBackdatedWriteStillLoses(String attribute) throws Exception {
+      same.aBackdatedWriteStillLoses(attribute);
+    }
+
+    @Test
+    void aPasswordStillGetsANewVersionAndItsTrueDate() throws Exception {
+      same.aPasswordStillGetsANewVersionAndItsTrueDate();
+    }
+
+    @Test
+    void aTokensSecretKeepsTheClocksVersion() throws Exception {
+      same.aTokensSecretKeepsTheClocksVersion();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+        strings = {"description", "seeAlso", "member", "memberUid", "sshPublicKey", "memberURL"})
+    void onOneServerItLeavesWhatAPlainWriteWould(String attribute) throws LDAPException {
+      same.onOneServerItLeavesWhatAPlainWriteWould(attribute);
     }
   }
 
