@@ -61,7 +61,7 @@ One weakness is left. When a plain password beats a stepped one at a heal, the p
 ## Late writes
 
 `RivalWrites` has the date of the newest change for each key: an attribute, a value, a member, a name, or an entry's contents. The stamps in one record had [missed members and subtrees](bugs/waiting-delete-takes-a-newer-member.md).
-Changes wait undecoded in a queue of 16,384, and only a late write has them read. For changes that were dropped or came as layers, the check falls back on the entries' stamps, and refuses when in doubt.
+Changes wait undecoded in a queue of 16,384, and only a late write has them read. Those with large values are [read at once](bugs/photo-refuses-other-clients-pipelines.md). For changes that were dropped or came as layers, the check falls back on the entries' stamps, and refuses when in doubt.
 
 The plan dated every plain write by its arrival, since a write that had waited 100 ms and took the clock could lift an older one above a newer. That would have put most versions behind their times, which some rules take for a sign.
 We kept the clock for a wait of under 120 ms, and let such a write count as arriving at its stamp. The older one is then refused.

@@ -32,10 +32,23 @@ import org.jspecify.annotations.Nullable;
  * each has a key of its own.
  */
 final class RivalKeys {
+  private static final int MOST_QUICK_PARTS = 256;
+
   private final Directory directory;
 
   RivalKeys(Directory directory) {
     this.directory = directory;
+  }
+
+  /** Whether {@link #touchedBy} gives few keys, and reads no entry for them. */
+  static boolean areQuickToFind(List<Op> ops) {
+    return ChangeSize.parts(ops) <= MOST_QUICK_PARTS
+        && ops.stream()
+            .filter(op -> !(op instanceof Op.Add))
+            .flatMap(op -> ChangeSize.editsOf(op).stream())
+            .noneMatch(edit ->
+                (edit instanceof Edit.MemberName text && text.kind().namesEntries())
+                    || Types.MEMBER_END.name().equals(Cells.attributeOf(edit)));
   }
 
   void touchedBy(List<Op> ops, @Nullable Provenance said, Consumer<ReadKey> keys) {

@@ -18,15 +18,17 @@ import java.util.function.LongPredicate;
  * ahead in a queue is not newer for having got its stamp late, so a change says its date if that is
  * not the time in its stamp.
  *
- * <p>Changes are decoded only when a late write asks, so others pay just for a queue. Confined to
- * the replica's thread.
+ * <p>Changes are decoded only when a late write asks, so others pay just for a queue. A photo has
+ * few keys and would crowd them out of it, so it is read at once. Confined to the replica's thread.
  */
 final class RivalWrites {
   private static final int CHANGES_KEPT = 1 << 14;
   private static final int BYTES_KEPT = 8 << 20;
   private static final int KEYS_KEPT = 1 << 16;
 
-  /** Reading a larger change would hold up the replica's thread. */
+  private static final int MOST_SMALL_BYTES = 2 << 10;
+
+  /** Finding the keys of a larger change could hold up the replica's thread. */
   private static final int MOST_READ_BYTES = 2 << 20;
 
   /** No change is newer than its coming here, whatever the clock that dated it. */
@@ -47,6 +49,13 @@ final class RivalWrites {
   }
 
   void journaled(Change change, long nowMillis) {
+    if (change.weight() > MOST_SMALL_BYTES) {
+      List<Op> ops = Payload.decode(change.payload());
+      if (RivalKeys.areQuickToFind(ops)) {
+        read(new Unread(change, nowMillis), ops);
+        return;
+      }
+    }
     if (change.weight() > MOST_READ_BYTES) {
       forget(Math.min(change.stamp().timeMillis(), nowMillis));
       return;
@@ -69,18 +78,17 @@ final class RivalWrites {
   Newer newerThan(long dateMillis, long nowMillis) {
     Newer newer = new Newer(dateMillis, nowMillis);
     while (!unread.isEmpty() && newer.has(unread.getLast().cameMillis)) {
-      read(unread.removeLast());
+      Unread next = unread.removeLast();
+      unreadBytes -= next.change.weight();
+      read(next, Payload.decode(next.change.payload()));
     }
     return newer;
   }
 
-  private void read(Unread next) {
-    unreadBytes -= next.change.weight();
-    byte[] payload = next.change.payload();
-    Provenance said = Payload.provenance(payload, scratch);
+  private void read(Unread next, List<Op> ops) {
+    Provenance said = Payload.provenance(next.change.payload(), scratch);
     long waited = said == null ? 0 : said.waitedMillis();
     long date = Math.min(next.change.stamp().timeMillis() - waited, next.cameMillis);
-    List<Op> ops = Payload.decode(payload);
     keys.touchedBy(ops, said, key -> touch(key, date));
   }
 

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write that has waited with no stall is dated by its arrival, and undoes no newer one. */
@@ -253,6 +254,20 @@ class OvertakenWritesTest extends StallingServer {
     assertThat(List.of("One", "Two"))
         .map(sn -> afterWaiting(1000, modify(ANN, "replace: sn|sn: " + sn)))
         .containsOnly(ResultCode.SUCCESS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3000000", "100, 100000"})
+  void photosOvertakeOnlyAWriteOfTheirAttribute(int count, int bytes) {
+    here.core.pass(500);
+    for (int n = 0; n < count; n++) {
+      here.save(modify(BOB, "replace: jpegPhoto|jpegPhoto: " + n + "x".repeat(bytes)));
+    }
+    here.core.pass(500);
+    assertThat(afterWaiting(1000, modify(NURSES, "add: member|member: " + CAT)))
+        .isEqualTo(ResultCode.SUCCESS);
+    assertThat(afterWaiting(1000, modify(BOB, "replace: jpegPhoto|jpegPhoto: older")))
+        .isEqualTo(ResultCode.UNAVAILABLE);
   }
 
   @Test
