@@ -364,13 +364,21 @@ class ConditionalEditsTest {
     }
 
     @Test
-    void aPasswordStillGetsANewVersionAndItsTrueDate() throws Exception {
-      same.aPasswordStillGetsANewVersionAndItsTrueDate();
+    void aPasswordGetsTheLeastVersionAndItsTrueDate() throws Exception {
+      plain(here, "replace", "userPassword", "old");
+      long version = here.entry(NURSES).version("userPassword");
+      conditional("replace", "userPassword", "new");
+
+      assertThat(here.entry(NURSES).version("userPassword")).isEqualTo(version + 2);
+      assertThat(PasswordDate.millisOf(here.entry(NURSES))).isEqualTo(here.core.now);
     }
 
     @Test
     void aTokensSecretKeepsTheClocksVersion() throws Exception {
-      same.aTokensSecretKeepsTheClocksVersion();
+      plain(here, "replace", "oathSecret", "old");
+      conditional("replace", "oathSecret", "new");
+
+      assertThat(here.entry(NURSES).version("oathSecret")).isEqualTo(here.core.now);
     }
 
     @ParameterizedTest
