@@ -73,7 +73,17 @@ final class TurnPace {
       return false;
     }
     int usual = others.get(others.size() / 2);
-    return Lag.isFarBelow(usual, percent) || Lag.isFarBelow(100 - percent, 100 - usual);
+    return Lag.isFarBelow(small ? Math.max(usual, matePercent()) : usual, percent)
+        || Lag.isFarBelow(100 - percent, 100 - usual);
+  }
+
+  /** Two mates that are equally busy must not both lag for the sake of idle sites. */
+  private int matePercent() {
+    return peers.all().stream()
+        .filter(peer -> peer.saidServing() && lists.members().contains(peer.address()))
+        .mapToInt(Peer::lostPercent)
+        .max()
+        .orElse(0);
   }
 
   /** The share of the last period that it lost. */

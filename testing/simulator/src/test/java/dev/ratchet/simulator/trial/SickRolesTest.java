@@ -71,6 +71,30 @@ class SickRolesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"site0", "site1"})
+  void twoMatesThatAreEquallyBusyDoNotLag(String site) {
+    found(4, 2, 300);
+
+    busy.site(site).forEach(machine -> machine.starve(70));
+    busy.load(10 * SECOND);
+
+    assertThat(cluster.living()).allMatch(machine -> Cluster.status(machine).warnings().isEmpty());
+  }
+
+  @Test
+  void conditionalWritesWaitForNoLossyLeaf() {
+    found(6, 2, 200);
+    Machine client = busy.site("site0").getFirst();
+    writeConditionally(client, 2);
+    long usual = timeConditionalWrites(client);
+
+    afflict(busy.site("site1").getLast(), "lossy");
+    busy.load(8 * SECOND);
+
+    assertThat(timeConditionalWrites(client)).isLessThan(2 * usual);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"starved", "lossy", "slow disk"})
   void twoSlowWitnessesAreReplaced(String fault) {
     found(12, 1, 500);
@@ -205,6 +229,15 @@ class SickRolesTest {
     }
     busy.loadUntil(() -> writes.stream().allMatch(SimRequest::answered), 5 * SECOND);
     return writes;
+  }
+
+  private long timeConditionalWrites(Machine at) {
+    long began = cluster.now();
+    for (int i = 0; i < 20; i++) {
+      SimRequest write = cluster.send(at, new SimSession(), SimEdit.Kind.CONDITIONAL, 0);
+      assertThat(busy.loadUntil(write::succeeded, 5 * SECOND)).isTrue();
+    }
+    return cluster.now() - began;
   }
 
   private Machine ownerAt(Machine machine) {
