@@ -23,9 +23,10 @@ The server judges itself, because only it can tell its own slowness from that of
 
 | What is measured | Far behind means |
 |---|---|
-| Turns that begin late (`TurnPace`) | Over 5% of the time and four times the peers' median, or it runs for under a quarter as long as they do. |
+| Turns that begin late (`TurnPace`) | Over 5% of the time and four times the peers' median, or it runs for under a quarter as long as they do. A site of one or two also compares with other sites, but four times their median counts only if it is four times the mate's loss too. |
 | Echoes that are overdue from all of three peers (`Echoes`) | The same. One lossy peer delays only its own echo, so its mates do not blame themselves. |
 | A transfer of files (`FetchPace`) | Under 16 MB/s, while it mostly waits for its own disk or processor, or loses packets. |
+| Supplying layers (`SupplyPace`) | Under 4 MB/s, while it mostly waits for its own disk. The bar is lower, since the next source may lie beyond a WAN. |
 
 A transfer has no peer to compare with, so it is held to a quarter of what a sound disk takes. That is safe where all disks are slow: a chain exists to spare the source's link, and a borrower that waits for its own disk is not using that link.
 A borrower on a slow line waits for the network, and so keeps its place.
@@ -49,6 +50,7 @@ A wrong verdict costs bandwidth or a change of roles. No promise rests on it, so
 | Gatherer (`Gathering`) | Its site | Lags, has a slow disk, or is silent for 60 ms. A mate that lags no longer counts in who hears most. |
 | Read lease (`Latecomers`) | Its site's writes | Is late, straggles or lags, as before. |
 | Witness (`WitnessChoice`) | One server's reads and writes | Has been named late for 3 s, which includes lagging. It is passed over for 30 s. A slow mate still comes before a server beyond the WAN. |
+| A place in the owner's wave (`ClusterCatchUp`) | Conditional writes everywhere | Is quiet, or lags and another server has spoken for its site. |
 | Remote witness, deputy, detour | A site's writes | They follow the tree's links and the members. |
 | Owner (`Owner`, `OwnerSearch`) | Conditional writes everywhere | Lags or has a slow disk, while some voter is fit. It resigns, and the others also stop asking it. |
 | Member (`MemberChoice`) | Its site | Is silent or has a slow disk, as before. One that lags is not added, and lets a mate act first when the two lose touch. |
@@ -82,7 +84,9 @@ Real servers on eight cores that other work kept overloaded. One run each.
 | Adds from 15 s after the owner was starved | All 25 busy | All 1,093 saved, with a median of 201 ms. With a starved mate instead it is 244. |
 | The mates' slowest write as the WAN's end is cut from them | 2.4 and 3.0 s | 0.13 to 0.29 s in eight cuts. If it is cut from all servers, 0.20 to 0.26. |
 
-Before the last fix below, one first cut took 1.4 s on a machine with a load of 150. We did not find out why.
+Beside a source that took 1.5 s for each read of a layer, a heal of 29 MB had not ended after 70 s until sources judged their own reads. It then took 4 s.
+
+Before the fix for a second cut, one first cut took 1.4 s on a machine with a load of 150. We did not find out why.
 
 ## What we got wrong first
 
@@ -92,12 +96,18 @@ Before the last fix below, one first cut took 1.4 s on a machine with a load of 
 - **A hung root stopped its site even after the others had mounted without it.** It still had the WAN link, so nothing that they mounted was confirmed.
 - **The end of a WAN link stopped watching after its first cut.** It had taken a detour over that same link, and so counted as its child. One of five cuts on real servers still took 2.2 s, and a second cut in the simulator always did.
 - **A server whose witnesses were cut off went back to them every 250 ms,** until they were out of reach. 0.7.0's code does that too.
+- **Only the taker of a transfer judged itself.** A source that read slowly was kept, and so was a relay that neither passed its files on nor got ready. See [the bug](bugs/a-source-that-read-slowly-was-kept.md).
+- **Both servers of an evenly busy site of two lagged,** because idle sites set the median. Their links and the owner's role then moved, which cost a write a second.
+- **Every conditional write still waited for a lossy leaf of the tree.** In the simulator it took 563 and 596 ms instead of 213, and now takes 241 and 306.
 
 ## What is left
 
-- A source whose disk reads slowly, but that neither stops nor lags in its turns, is kept.
+- Clones that are all short of processor time [find that they lag](bugs/starved-clones-break-their-chain.md), and open later than on 0.7.0.
+- A new server keeps a source whose disk reads slowly.
 - A server that hangs while it readies layers cannot be told from a slow one. If the site has no quorum without it, the heal waits for 40 s.
-- Sick borrowers are found one after another if each had been waiting for the last, at 3 s each.
+- Sick borrowers are found one after another if each had been waiting for the last, at 3 s each. Beside 25 such clones, a simulated heal took up to 7 s and a revert up to 24.
 - A server is not found to lag by its turns or links in its first 15 s, and a site's only server not by its links.
 - A read-only server keeps a source that lags.
+- A server that gets under 100 changes a second, and is not the owner, is not timed. Its lost packets then slow the others for as long as they last.
+- In a site of two, a lossy server [can still vote the sound one out](bugs/a-lossy-server-votes-its-only-mate-out.md).
 - In a site of two, every write still needs a starved mate.

@@ -76,9 +76,7 @@ public final class FileLink implements AutoCloseable {
    */
   public int sendPiece(FileChannel file, long from, long until, boolean betweenSites, Sink sink)
       throws IOException, InterruptedException {
-    while (inFlight >= (betweenSites ? wanWindow.size() : LOCAL_WINDOW_BYTES)) {
-      takeCredit();
-    }
+    awaitCredit(betweenSites);
     Connection connection = frames.awaitConnection();
     int wanted = (int) Math.min(betweenSites ? WAN_PIECE_BYTES : LOCAL_PIECE_BYTES, until - from);
     ByteBuf frame = connection.newFrame(wanted);
@@ -94,6 +92,13 @@ public final class FileLink implements AutoCloseable {
       return read;
     } finally {
       frame.release();
+    }
+  }
+
+  /** Returns once the next piece need not wait for the receiver. */
+  public void awaitCredit(boolean betweenSites) throws IOException, InterruptedException {
+    while (inFlight >= (betweenSites ? wanWindow.size() : LOCAL_WINDOW_BYTES)) {
+      takeCredit();
     }
   }
 

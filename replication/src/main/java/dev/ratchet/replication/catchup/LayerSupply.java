@@ -43,6 +43,7 @@ final class LayerSupply {
   private final Layers layers;
   private final Map<Peer, Loan> loans = new LinkedHashMap<>();
   private final Map<Long, Optional<Layers.Sealed>> unanswered = new HashMap<>();
+  private final SupplyPace pace;
   private long lastTicket;
 
   LayerSupply(LocalRun self, Log log, Applier applier, Peers peers, Layers layers) {
@@ -51,6 +52,7 @@ final class LayerSupply {
     this.applier = applier;
     this.peers = peers;
     this.layers = layers;
+    pace = new SupplyPace(self);
   }
 
   /** {@code unapplied} are the offers that this server has taken, and that its store lacks yet. */
@@ -137,6 +139,8 @@ final class LayerSupply {
   void send() {
     // Safety rule: mounts-stay-on-offer.
     layers.keepAfter(self.disk().journal().trimmedUsn());
+    pace.measure(layers.outflow());
+    peers.fitness().setSuppliesSlowly(pace.lags());
     if (!loans.isEmpty()) {
       loans.keySet().stream().filter(Peer::isClosed).toList().forEach(this::released);
       loans.forEach(this::attend);

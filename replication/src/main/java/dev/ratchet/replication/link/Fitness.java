@@ -30,7 +30,8 @@ public final class Fitness {
     NONE("", ""),
     PROCESSOR("is short of processor time", "has enough processor time again"),
     NETWORK("loses packets", "loses no more packets"),
-    FETCH("stores the files that it fetches too slowly", "no longer lags in fetching files");
+    FETCH("stores the files that it fetches too slowly", "no longer lags in fetching files"),
+    SUPPLY("reads the files that others fetch too slowly", "no longer lags in supplying files");
 
     final String fault;
     final String recovery;
@@ -47,6 +48,7 @@ public final class Fitness {
   private final Echoes echoes;
   private final TurnPace turns;
   private Fetch fetch = Fetch.NONE;
+  private boolean suppliesSlowly;
   private Cause cause = Cause.NONE;
   private Stalls toldHome = Stalls.NONE;
   private Stalls toldAbroad = Stalls.NONE;
@@ -75,6 +77,10 @@ public final class Fitness {
     fetch = now;
   }
 
+  public void setSuppliesSlowly(boolean now) {
+    suppliesSlowly = now;
+  }
+
   /** Called on every turn. */
   void advance() {
     boolean needed = peers.isBusy() || self.now() < neededUntil || fetch != Fetch.NONE;
@@ -89,6 +95,8 @@ public final class Fitness {
   private Cause findCause() {
     if (turns.lags()) {
       return turns.blamesNetwork() ? Cause.NETWORK : Cause.PROCESSOR;
+    } else if (suppliesSlowly) {
+      return Cause.SUPPLY;
     }
     return fetch == Fetch.LAGS || fetch == Fetch.OUTRUN ? Cause.FETCH : Cause.NONE;
   }

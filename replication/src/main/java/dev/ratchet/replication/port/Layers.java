@@ -41,6 +41,9 @@ public interface Layers {
   /** How that fetch stands. */
   Intake intake();
 
+  /** How the fetches of peers from here stand. */
+  Outflow outflow();
+
   /** Deletes the fetched files that are not mounted. */
   void discardFetched();
 

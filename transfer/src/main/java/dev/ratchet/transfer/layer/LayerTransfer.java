@@ -10,6 +10,7 @@ import dev.ratchet.platform.ServerLog;
 import dev.ratchet.replication.ReplicaEvent;
 import dev.ratchet.replication.port.Intake;
 import dev.ratchet.replication.port.Layers;
+import dev.ratchet.replication.port.Outflow;
 import dev.ratchet.replication.record.LayerOffer;
 import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.transfer.file.Download;
@@ -50,6 +51,7 @@ public final class LayerTransfer implements Layers, AutoCloseable {
   private final ExecutorService fetcher = thread("layer-fetch");
   private final Map<Long, LayerExchange.Offer> offers = new ConcurrentHashMap<>();
   private final Map<String, GrowingFile> fetched = new ConcurrentHashMap<>();
+  private final Upload uploads = new Upload(this::find, this::sentWhole);
 
   // The replica's thread alone uses these two.
   private @Nullable Download download;
@@ -66,7 +68,7 @@ public final class LayerTransfer implements Layers, AutoCloseable {
     this.network = network;
     this.room = room;
     this.events = events;
-    network.serveLayers(new Upload(this::find, this::sentWhole));
+    network.serveLayers(uploads);
   }
 
   private static ExecutorService thread(String name) {
@@ -214,6 +216,11 @@ public final class LayerTransfer implements Layers, AutoCloseable {
   @Override
   public Intake intake() {
     return download == null ? Intake.NONE : download.intake();
+  }
+
+  @Override
+  public Outflow outflow() {
+    return uploads.outflow();
   }
 
   @Override

@@ -6,9 +6,11 @@ import static org.awaitility.Awaitility.await;
 
 import dev.ratchet.peer.FileLink;
 import dev.ratchet.replication.port.Intake;
+import dev.ratchet.replication.port.Outflow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -54,12 +56,7 @@ class DownloadTest implements Download.Recipient {
               false,
               Loopback.PLENTY,
               this);
-      FutureTask<Boolean> fetch =
-          new FutureTask<>(() -> {
-            download.use(loopback.network.openForLayers(loopback.address));
-            return true;
-          });
-      Thread.ofPlatform().daemon().start(fetch);
+      FutureTask<Boolean> fetch = start(download, loopback);
 
       await().until(download::intake, new Intake(1, true)::equals);
       upstream.setWritten(2);
@@ -69,6 +66,49 @@ class DownloadTest implements Download.Recipient {
       arrived.add("the sync may end");
       assertThat(fetch.get()).isTrue();
     }
+  }
+
+  /** A pipe cannot be opened until it has a writer, and so stands in for a disk that hangs. */
+  @Test
+  void anUploadTellsAWaitForItsDiskFromAWaitForItsOwnSource(@TempDir Path place) throws Exception {
+    Path pipe = place.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    GrowingFile first =
+        GrowingFile.expected("first", Files.writeString(place.resolve("source"), "ab"), 2);
+    first.setGrowing(true);
+    first.setWritten(1);
+    Upload upload =
+        new Upload(
+            name -> Optional.of(name.equals("first") ? first : GrowingFile.whole(name, pipe, 2)),
+            (_, _) -> {});
+    arrived.add("no sync need wait");
+    try (Loopback loopback = new Loopback()) {
+      loopback.network.serveLayers(upload);
+      List<GrowingFile> files =
+          Stream.of("first", "second")
+              .map(name -> GrowingFile.expected(name, place.resolve(name), 2))
+              .toList();
+      FutureTask<Boolean> fetch =
+          start(new Download(files, false, Loopback.PLENTY, this), loopback);
+
+      await().until(upload::outflow, new Outflow(1, false)::equals);
+      first.setWritten(2);
+      await().during(Duration.ofMillis(200)).until(upload::outflow, new Outflow(2, true)::equals);
+
+      Files.newOutputStream(pipe).close();
+      assertThatThrownBy(fetch::get).hasCauseInstanceOf(IOException.class);
+      assertThat(upload.outflow()).isEqualTo(new Outflow(2, false));
+    }
+  }
+
+  private static FutureTask<Boolean> start(Download download, Loopback loopback) {
+    FutureTask<Boolean> fetch =
+        new FutureTask<>(() -> {
+          download.use(loopback.network.openForLayers(loopback.address));
+          return true;
+        });
+    Thread.ofPlatform().daemon().start(fetch);
+    return fetch;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.ratchet.simulator.world;
 
 import dev.ratchet.replication.port.Intake;
+import dev.ratchet.replication.port.Outflow;
 import dev.ratchet.replication.port.Settings;
 import java.util.List;
 
@@ -26,6 +27,7 @@ public final class MemorySnapshot {
       long entropy,
       Intake layers,
       Intake seed,
+      Outflow outflow,
       List<Input> inputs) {}
 
   MemorySnapshot(Settings settings, DiskImage bootImage, List<Step> steps, int reads) {

@@ -10,6 +10,7 @@ import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Host;
 import dev.ratchet.replication.port.Intake;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.port.Outflow;
 import dev.ratchet.replication.port.Ports;
 import dev.ratchet.replication.port.Settings;
 import dev.ratchet.replication.port.Ticket;
@@ -36,6 +37,9 @@ final class ReplicaProcess implements Host {
   Intake layerIntake = Intake.NONE;
 
   Intake seedIntake = Intake.NONE;
+
+  /** Whether a read for a peer hangs. It outlasts the fetch that it was for. */
+  boolean readHangs;
 
   private final World world;
   private final Scheduler scheduler;
@@ -252,6 +256,15 @@ final class ReplicaProcess implements Host {
     return step.layers();
   }
 
+  Outflow outflowOfStep() {
+    return step.outflow();
+  }
+
+  private Outflow outflow() {
+    readHangs &= machine.hangsIn(Hang.UPLOAD);
+    return readHangs ? new Outflow(0, true) : Outflow.NONE;
+  }
+
   Room room() {
     return step.room();
   }
@@ -369,6 +382,7 @@ final class ReplicaProcess implements Host {
         machine.entropy(),
         layerIntake,
         seedIntake,
+        outflow(),
         inputs);
   }
 

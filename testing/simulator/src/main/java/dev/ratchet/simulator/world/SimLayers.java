@@ -6,6 +6,7 @@ import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.RunId;
 import dev.ratchet.replication.port.Intake;
 import dev.ratchet.replication.port.Layers;
+import dev.ratchet.replication.port.Outflow;
 import dev.ratchet.replication.record.LayerOffer;
 import dev.ratchet.replication.record.LayerRef;
 import java.util.ArrayList;
@@ -124,6 +125,7 @@ final class SimLayers implements Layers {
     } else if (source == null || !world.wires.reaches(process, source)) {
       finish(going, new Failure("the connection closed", false));
     } else if (source.machine.hangsIn(Hang.UPLOAD)) {
+      source.readHangs = true;
       after(Hang.LOOK, going, this::fetchNext);
     } else if (source.store.layers().has(file)) {
       long micros =
@@ -200,6 +202,11 @@ final class SimLayers implements Layers {
   @Override
   public Intake intake() {
     return process.layerIntakeOfStep();
+  }
+
+  @Override
+  public Outflow outflow() {
+    return process.outflowOfStep();
   }
 
   private void report(Fetch going, boolean awaitsSource) {

@@ -16,6 +16,7 @@ import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +73,22 @@ class SickHoldersTest {
     assertHealed(10);
   }
 
+  /** They wait at their gates for the heal, and so are the first to fetch over the WAN. */
+  @ParameterizedTest
+  @ValueSource(strings = {"UPLOAD", "READYING+UPLOAD"})
+  void aSiteHealsThoughItsClonesPassNothingOn(String fault) {
+    found(6, 2, RETENTION_MILLIS);
+    DiskImage weekly = far.getFirst().snapshotDisk();
+    cutAndWrite(2 * HEAL_BACKLOG);
+    for (int i = 0; i < 3; i++) {
+      afflict(cluster.launch("site1", weekly.copy()), fault);
+    }
+    cluster.isolate(cluster.site("site1"));
+    cluster.run(5 * SECOND);
+
+    assertHealed(15);
+  }
+
   /** The first fetches over the WAN, and the others from it. */
   @ParameterizedTest
   @CsvSource({
@@ -85,6 +102,10 @@ class SickHoldersTest {
     "6, 1, slow, 25",
     "6, 2, slow, 25",
     "6, 0, JOURNAL, 15",
+    "6, 0, UPLOAD, 10",
+    "6, 0, READYING+UPLOAD, 20",
+    "4, 0, UPLOAD, 10",
+    "4, 0, READYING+UPLOAD, 50",
     "6, 0, lossy, 30",
     "6, 1, lossy, 30",
     "6, 0, starved, 15",
@@ -201,7 +222,8 @@ class SickHoldersTest {
       case "slow" -> machine.slowFetches(20 * SECOND);
       case "lossy" -> machine.losePackets(30);
       case "starved" -> machine.starve(10);
-      default -> machine.hang(Hang.valueOf(fault));
+      default ->
+          Pattern.compile("\\+").splitAsStream(fault).map(Hang::valueOf).forEach(machine::hang);
     }
   }
 
