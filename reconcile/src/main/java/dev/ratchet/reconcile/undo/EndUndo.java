@@ -8,12 +8,17 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.MemberEnd;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.state.MemberLink;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.store.Ids;
 import dev.ratchet.write.request.Mod;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.LongPredicate;
@@ -26,6 +31,7 @@ final class EndUndo {
   private final Entry group;
   private final Directory directory;
   private final Map<Long, List<MemberEnd>> wanted = new HashMap<>();
+  private final Set<MemberEnd> byVoid = new HashSet<>(0);
   private final long nowMillis;
   private final LongPredicate isLive;
 
@@ -35,6 +41,10 @@ final class EndUndo {
     this.directory = directory;
     this.nowMillis = nowMillis;
     if (subject.past().attribute(ENDS.name()) instanceof AttributePast past) {
+      past.due().stream()
+          .filter(cell -> !cell.isWanted)
+          .flatMap(cell -> Stream.ofNullable(parse(cell.value)))
+          .forEach(byVoid::add);
       for (byte[] value : past.wanted()) {
         if (parse(value) instanceof MemberEnd end
             && directory.get(end.member()) instanceof Entry member) {
@@ -52,6 +62,23 @@ final class EndUndo {
   boolean hasPassed(long member) {
     return wanted.getOrDefault(member, List.of()).stream()
         .anyMatch(end -> end.millis() <= nowMillis);
+  }
+
+  /** Those whom a void end has taken out, of which no server has saved a notice yet. */
+  List<Entry> justEnded(MemberKind kind) {
+    List<Entry> members = new ArrayList<>(0);
+    for (byte[] value : byVoid.isEmpty() ? List.<byte[]>of() : group.values(ENDS)) {
+      if (parse(value) instanceof MemberEnd end
+          && end.millis() <= nowMillis
+          && byVoid.contains(end)
+          && directory.get(end.member()) instanceof Entry member
+          && !hasPassed(member.id())
+          && member.state().link(group.id(), kind) instanceof MemberLink link
+          && link.present()) {
+        members.add(member);
+      }
+    }
+    return members;
   }
 
   /** The ends of returning members go in their own write, since without them they last for good. */

@@ -21,7 +21,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.HashSet;
 import java.util.stream.Gatherers;
 
 /** Works out the writes that give a group its members without the void changes. */
@@ -63,11 +65,14 @@ final class MemberUndo {
 
   /** Adds to the edits of the other values. */
   static void plan(Subject subject, UndoRun run, ValueUndo values, UidTakers uidTakers) {
+    if (subject.past().life.isAdded()) {
+      return;
+    }
     for (MemberKind kind : MemberKind.values()) {
-      if (!subject.past().life.isAdded()
-          && subject.past().attribute(kind.attribute()) instanceof AttributePast past) {
+      if (subject.past().attribute(kind.attribute()) instanceof AttributePast past) {
         new MemberUndo(subject, run, values, uidTakers, kind, past).plan();
       }
+      listJustEnded(subject, values, kind);
     }
   }
 
@@ -91,6 +96,23 @@ final class MemberUndo {
         .forEach(this::listAsDoubtful);
     if (past.overruledBy() instanceof Event later) {
       edits.keptFor(attr, later);
+    }
+  }
+
+  private static void listJustEnded(Subject subject, ValueUndo values, MemberKind kind) {
+    List<Entry> ended = values.ends.justEnded(kind);
+    Set<Long> going = new HashSet<>();
+    if (!ended.isEmpty()
+        && subject.past().attribute(kind.attribute()) instanceof AttributePast past) {
+      past.due().stream()
+          .filter(cell -> !cell.isWanted)
+          .forEach(cell -> past.meanings().entriesIn(cell.value).forEach(going::add));
+    }
+    for (Entry member : ended) {
+      if (!going.contains(member.id())) {
+        values.edits.problems.add(
+            "left out %s, whose end has just come; run the command again".formatted(member.dn()));
+      }
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,6 +66,10 @@ final class PlaceUndo {
 
   private final Map<Long, List<Attr>> written = new ConcurrentHashMap<>();
   private final Set<Long> deleted = ConcurrentHashMap.newKeySet();
+
+  /** A conflict's loser comes back as one, and can get its former name only then. */
+  private final Set<Long> returnedLosers = ConcurrentHashMap.newKeySet();
+
   private Exchanges plan;
 
   PlaceUndo(UndoRun run, Report report, BooleanSupplier hearsEverySite) {
@@ -88,12 +93,14 @@ final class PlaceUndo {
       Set<Long> made = ConcurrentHashMap.newKeySet();
       plan.waves().forEach(wave -> make(wave, made));
       boolean hasFailed = heldBack.size() > plan.obstacles().size();
-      Set<Long> used = usedMeanwhile();
+      Set<Long> again = new HashSet<>(usedMeanwhile());
+      again.addAll(returnedLosers);
+      returnedLosers.clear();
       due =
-          used.isEmpty() && (!hasFailed || round >= ROUNDS)
+          again.isEmpty() && (!hasFailed || round >= ROUNDS)
               ? new long[0]
               : LongStream.concat(
-                      used.stream().mapToLong(Long::longValue),
+                      again.stream().mapToLong(Long::longValue),
                       LongStream.of(due).filter(id -> !made.contains(id)))
                   .sorted()
                   .distinct()
@@ -294,6 +301,9 @@ final class PlaceUndo {
     }
     going.forEach(entry -> deleted.add(entry.id()));
     for (Planned planned : parts) {
+      if (planned.part.fate() == JointPart.Fate.RETURNS && planned.entry.marked()) {
+        returnedLosers.add(planned.part.id());
+      }
       if (!planned.set.isEmpty()) {
         written.put(planned.part.id(), planned.set);
       }

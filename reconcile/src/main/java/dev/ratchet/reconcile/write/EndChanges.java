@@ -10,6 +10,7 @@ import dev.ratchet.schema.Types;
 import dev.ratchet.state.MemberEnd;
 import dev.ratchet.store.Ids;
 import dev.ratchet.write.request.Mod;
+import dev.ratchet.state.change.MemberKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -52,9 +53,11 @@ public final class EndChanges {
         if (!(left.isEmpty() && copiedEnds.isEmpty())
             && Dn.parseOrNull(EntryValue.partsOf(mod.attr(), value).name()) instanceof Dn dn
             && directory.get(dn) instanceof Entry member) {
-          // A removal takes a member's ends, and an add begins with none.
-          left.remove(member.uuid());
-          due.addAll(copiedEnds.getOrDefault(member.uuid(), List.of()));
+          if (copiedEnds.containsKey(member.uuid()) || !isInAnother(mod.attr(), member)) {
+            // A removal takes a member's ends, and an add begins with none.
+            left.remove(member.uuid());
+            due.addAll(copiedEnds.getOrDefault(member.uuid(), List.of()));
+          }
         }
       }
     }
@@ -77,6 +80,14 @@ public final class EndChanges {
       }
     }
     return mods;
+  }
+
+  /** Its membership then goes on whatever that attribute does, and so do its ends. */
+  private boolean isInAnother(Attr attr, Entry member) {
+    return group instanceof Entry held
+        && isShown(member.uuid())
+        && MemberKind.OF_ENTRIES.stream()
+            .anyMatch(kind -> kind != MemberKind.of(attr.name()) && held.hasMember(kind, member));
   }
 
   /** A member that is deleted or past its end is still stored, so its end must stay. */

@@ -1,5 +1,6 @@
 package dev.ratchet.reconcile.undo;
 
+import static dev.ratchet.write.fixture.WritableStore.ADMIN;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.NURSES;
@@ -173,6 +174,23 @@ class EndUndoTest extends UndoFixture {
     assertThat(undo()).hasSize(1);
     assertThat(east.values(NURSES, "member")).doesNotContain(BOB);
     assertThat(undo()).isEmpty();
+  }
+
+  @Test
+  void anEndThatHasYetToBeAnnouncedIsListed() {
+    millisBetweenWrites = 0;
+    passOnBoth(1000 - east.core.timeMillis() % 1000);
+    asAdminInWest(endIn(60, ANN), nurseForAnHour(BOB));
+    exchange();
+    undone = ADMIN;
+    // The run begins a second later.
+    passOnBoth(3_599_100);
+
+    assertThat(run(true, false))
+        .filteredOn(line -> line.startsWith("PROBLEM"))
+        .singleElement()
+        .asString()
+        .contains(ANN + ", whose end has just come");
   }
 
   @Test

@@ -181,6 +181,23 @@ class PasswordUndoTest extends UndoFixture {
     assertThat(signsIn(ANN, "pw")).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "delete: userPassword|userPassword: pw|-|add: userPassword|userPassword: her-new-secret",
+        "delete: userPassword|userPassword: stolen-one"
+      })
+  void underFormat4AnEditBesideTheJobsAddVoidsAllAndIsListed(String edit) {
+    east.core.format = Format.FOURTH;
+    as(job, modify(ANN, "add: userPassword|userPassword: stolen-one"));
+    as(admin, modify(ANN, edit));
+    assertThat(undo())
+        .anyMatch(line -> line.startsWith("PROBLEM " + ANN))
+        .contains("UNDONE " + ANN + ": voided userPassword");
+    assertThat(east.values(ANN, "userPassword")).isEmpty();
+    assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
+  }
+
   private void writeWithinOneSecond() {
     passOnBoth(1000 - east.core.timeMillis() % 1000);
     millisBetweenWrites = 10;
