@@ -8,20 +8,20 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.MemberEnd;
-import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.MemberLink;
 import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.store.Ids;
 import dev.ratchet.write.request.Mod;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The ends that a group's members would have without the void changes. */

@@ -18,12 +18,12 @@ import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.store.Ids;
 import dev.ratchet.write.request.Mod;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.HashSet;
 import java.util.stream.Gatherers;
 
 /** Works out the writes that give a group its members without the void changes. */

@@ -21,9 +21,9 @@ final class MergeOrder {
   private final List<Word> edits;
 
   /** By edit, the first such replace that has seen it. */
-  private final Map<Word, Word> seenBy = new IdentityHashMap<>();
+  private final IdentityHashMap<Word, Word> seenBy = new IdentityHashMap<>();
 
-  private final Map<Word, Boolean> presumes = new IdentityHashMap<>();
+  private final IdentityHashMap<Word, Boolean> presumes = new IdentityHashMap<>();
   private final List<Word> words;
 
   MergeOrder(List<Word> all, Meanings meanings) {
@@ -59,9 +59,10 @@ final class MergeOrder {
       }
       Map<Object, Boolean> left = leftBy(edit.change());
       if (!left.isEmpty()
-          && left.keySet().stream()
-              .allMatch(
-                  it -> editedLater.contains(it) || left.get(it).equals(found.contains(it)))) {
+          && left.entrySet().stream()
+              .allMatch(it ->
+                  editedLater.contains(it.getKey())
+                      || it.getValue().equals(found.contains(it.getKey())))) {
         seenBy.put(edit, replace);
         editedLater.addAll(left.keySet());
         presumes.merge(
