@@ -112,7 +112,7 @@ class WriteEffectsTest extends TwoServers {
 
   @Test
   void aCopiedRenameWaitsForTheRuleToo() throws Exception {
-    server.save(readRule("icu", "ratchetScope: " + ICU));
+    server.save(readRule("bob", "ratchetScope: " + BOB), delete(BOB), person(BOB));
     assertThat(reproduce(rename(ICU, "ou=ward", null))).isEqualTo(53);
   }
 
