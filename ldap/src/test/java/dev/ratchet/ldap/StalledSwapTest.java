@@ -24,10 +24,12 @@ import org.junit.jupiter.api.io.TempDir;
 /** A delete and add that waits to go to the owner while its server stalls for under a second. */
 class StalledSwapTest {
   /** Far ahead, since a change from the future is the sign of a pause. */
-  private final AtomicLong millis = new AtomicLong(2 * System.currentTimeMillis());
+  private final AtomicLong aheadMillis = new AtomicLong(System.currentTimeMillis());
 
+  /** Its clocks run, because a write's date comes from both them and the replica's clock. */
   private final Pauses pauses =
-      new Pauses(() -> Instant.ofEpochMilli(millis.get()), new AtomicLong()::incrementAndGet);
+      new Pauses(() -> Instant.now().plusMillis(aheadMillis.get()), System::nanoTime).watch();
+
   private final CompletableFuture<OwnerRequest> first = new CompletableFuture<>();
   @AutoClose Clinic clinic;
 
@@ -71,8 +73,9 @@ class StalledSwapTest {
   }
 
   private void stall() {
-    millis.addAndGet(300);
-    assertThat(pauses.stalledLongSince(0)).isTrue();
+    long before = pauses.nanos();
+    aheadMillis.addAndGet(300);
+    assertThat(pauses.stalledLongSince(before)).isTrue();
   }
 
   private static ProtocolOp swap(String old, String next) {

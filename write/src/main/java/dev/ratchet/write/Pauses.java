@@ -68,7 +68,7 @@ public final class Pauses implements AutoCloseable {
   }
 
   /** Starts the thread that tells an idle server from a frozen one. */
-  Pauses watch() {
+  public Pauses watch() {
     ticker.start();
     return this;
   }
