@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 describes the code as it was then, and its figures are of that time. The [manual](../README.md#manual) describes today's product.
 
 [bugs/](bugs/) has a page for each bug: who found it, how it showed, its cause, the fix and the test.
-Release 0.1.0 is commit `00a0859`, 0.2.0 is `cc4b563`, 0.3.0 is `2e25cff`, 0.4.0 is `f2036d9`, 0.5.0 is `6a917e87`, and 0.6.0 is `c6c84ed5`.
+Release 0.1.0 is commit `00a0859`, 0.2.0 is `cc4b563`, 0.3.0 is `2e25cff`, 0.4.0 is `f2036d9`, 0.5.0 is `6a917e87`, 0.6.0 is `c6c84ed5`, and 0.7.0 is `0f2e2250`.
 
 To learn why the protocol is as it is, read the first two entries, and then those on [members](site-members-and-rounds.md), [the gate](gate-asks-the-site.md) and [saving alone](saving-alone.md).
 
@@ -52,7 +52,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Large writes wait for the line before they are journaled](pacing-large-writes.md)
 - [Voters that are lost, removed or forgetful](lost-voters.md)
 - [One time for the cluster, and none for restores](one-time.md)
-- [An upgrade goes a site at a time](upgrading-by-site.md)
+- [An upgrade goes a site at a time](upgrading-by-site.md). Partly replaced by [one-release-back](one-release-back.md).
 - [One unseen revert, and both parts of a split site](unseen-revert-and-rescues.md)
 - [Deputies: a remote witness without the voters](deputies.md)
 - [Linking sites by distance](sites-by-distance.md)
@@ -64,6 +64,9 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [A ticket to found the cluster once](founding-ticket.md)
 - [Witness lists that stand until they are named](lists-that-stand.md)
 - [Whose read-only server is it?](whose-read-only-server.md)
+- [Running beside one release](one-release-back.md)
+- [Holders that lag](holders-that-lag.md)
+- [Disks from before a `reopen`](reopened-histories.md)
 
 ## Rejoining and catching up
 
@@ -109,18 +112,20 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [One server makes all conditional writes](one-owner.md)
 - [How a stalled server judges a write for the owner](late-writes-for-the-owner.md)
 - [A write that has waited must be proven to have no rival](late-writes.md)
-- [Plain writes get a place among the conditional ones](ordering-plain-writes.md)
+- [Plain writes get a place among the conditional ones](ordering-plain-writes.md). Replaced by [one-order-of-writes](one-order-of-writes.md).
 - [Values that stay unique across masters](unique-values.md)
 - [What a password reset costs](cost-of-a-write.md)
 - [A large site that is short of processors](rounds-when-processors-are-short.md)
 - [A write has one date, wherever it waits](one-date-for-a-write.md)
 - [What the owner's wave waits for](what-a-wave-waits-for.md)
 - [A deposed owner's last writes](deposed-owners.md)
-- [The versions of a conditional write's members, names and secrets](least-versions.md)
+- [The versions of a conditional write's members, names and secrets](least-versions.md). Replaced by [one-order-of-writes](one-order-of-writes.md).
 - [One route to the owner](one-route.md)
 - [A large tree delete lists its entries](listing-a-tree.md)
 - [An undelete claims a name, but gives none](undelete-claims-a-name.md)
 - [Remembering the numbers of deleted entries](numbers-of-deleted-entries.md)
+- [One route for writes](one-route-for-writes.md)
+- [One order of writes](one-order-of-writes.md)
 
 ## The store and conflicts
 
@@ -181,6 +186,9 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What sign-ins wait for when a server dies](what-a-failover-waits-for.md)
 - [Naming the index that a search lacks](unindexed-searches.md)
 - [Dereferencing, virtual lists and proxies](deref-lists-and-proxies.md)
+- [Sending clients away](sending-clients-away.md)
+- [Fair shares of connections](fair-shares-of-connections.md)
+- [Feeding accounts that time closes](feeding-accounts-that-time-closes.md)
 
 ## Security
 
@@ -221,6 +229,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Which values give a right](bound-values.md)
 - [Keys follow their password, and codes their token](keys-and-codes-follow-their-source.md)
 - [Revocation lists, authorities and keytabs](certificates-and-keytabs.md)
+- [One count of guesses, with the read-only servers](guesses-at-read-only-servers.md)
 
 ## Operating and migrating
 
@@ -247,7 +256,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Knowing that syslog has delivered a line](confirming-syslog.md)
 - [Repairing from a damaged store's layers](salvaged-layers.md)
 - [Recording what a write kept](what-a-write-kept.md)
-- [History and undo](history-and-undo.md). Partly replaced by [history-in-blocks](history-in-blocks.md).
+- [History and undo](history-and-undo.md). Partly replaced by [history-in-blocks](history-in-blocks.md) and [undo-by-one-rule](undo-by-one-rule.md).
 - [Moving in from Active Directory and 389-ds](way-in-from-active-directory.md)
 - [Settings that are given once](cluster-settings.md)
 - [The history in blocks](history-in-blocks.md)
@@ -255,6 +264,8 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Setting up a fleet](setting-up-a-fleet.md)
 - [A shorter manual](short-manual.md)
 - [What proves that `follow` is in step](proof-of-being-in-step.md)
+- [Undo by one rule](undo-by-one-rule.md)
+- [What the help desk's page may claim, and to whom](what-the-desks-page-may-claim.md)
 
 ## Testing and measuring
 
@@ -288,3 +299,5 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [The final check of 0.6.0](final-check-of-0.6.0.md)
 - [The final check of 0.7.0](final-check-of-0.7.0.md)
 - [What the fixes of 0.7.0 cost in speed](cost-of-the-fixes-of-0.7.0.md)
+- [One model of the directory](one-model.md)
+- [Making a trial cheap, and hard to lose](a-trial-that-is-hard-to-lose.md)
