@@ -230,6 +230,27 @@ class ReferenceUndoTest extends UndoFixture {
   }
 
   @Test
+  void aPlainUrlReturnsToItsUnitFromTheOneThatTookItsName() {
+    String group = "cn=all,o=h";
+    String url = "ldap:///ou=east,o=h??one";
+    as(
+        admin,
+        unit("ou=ward,o=h"),
+        unit("ou=east,o=h"),
+        "dn: " + group + "|objectClass: groupOfURLs");
+    east.core.originate(
+        new Op.Modify(
+            east.entry(group).id(),
+            List.of(new Edit.Replace("memberURL", List.of(url.getBytes(UTF_8))))));
+    begin();
+    as(job, delete("ou=east,o=h"), WritableStore.rename("ou=ward,o=h", "ou=east", null));
+
+    assertThat(undo()).hasSize(2);
+
+    assertThat(east.values(group, "memberURL")).containsExactly(url);
+  }
+
+  @Test
   void aUrlReturnsWithTheNameOfItsBase() {
     String group = "cn=all,o=h";
     String url = "ldap:///ou=lab,o=h??one";
