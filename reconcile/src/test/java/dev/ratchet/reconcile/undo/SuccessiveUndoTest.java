@@ -199,8 +199,8 @@ class SuccessiveUndoTest extends UndoFixture {
     String spare = "uid=spare," + ICU;
     return new String[] {
       WritableStore.rename(one, "uid=spare", null),
-      WritableStore.rename(other, one.split(",")[0], null),
-      WritableStore.rename(spare, other.split(",")[0], null)
+      WritableStore.rename(other, one.split(",", 2)[0], null),
+      WritableStore.rename(spare, other.split(",", 2)[0], null)
     };
   }
 
