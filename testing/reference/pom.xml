@@ -12,8 +12,10 @@
   <properties>
     <test.threads>true</test.threads>
     <test.forks>1</test.forks>
-    <!-- This JVM lives long enough for the optimising compiler to pay. -->
-    <test.compiler>-XX:+UseParallelGC</test.compiler>
+    <!-- This JVM lives long enough for the optimising compiler to pay.
+         Its many servers size their pools by the cores, and thousands of threads make it crawl.
+         So it sees few cores, and JUnit starts no further seed while one waits. -->
+    <test.compiler>-XX:+UseParallelGC -XX:ActiveProcessorCount=8 -Djunit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor=1</test.compiler>
   </properties>
 
   <dependencies>

@@ -95,6 +95,10 @@ final class Play implements AutoCloseable {
             new Accounts(),
             new Histories(folder),
             new ReadOnlyCopy(new Server(founding.copyTo(folder.resolve("copy")), 8)));
+  }
+
+  /** Not in the constructor, where a failure would leave the servers running. */
+  private void start() throws IOException, LDAPException {
     for (String name : Model.SERVERS) {
       servers.put(name, new Server(founding.copyTo(folder.resolve(name)), servers.size() + 1));
       admins.put(name, Client.administrator(servers.get(name).address()));
@@ -106,6 +110,7 @@ final class Play implements AutoCloseable {
   }
 
   void run(List<Step> history) throws Exception {
+    start();
     List<Step> steps = new ArrayList<>(history);
     steps.addAll(HEAL);
     for (; stepsDone < steps.size(); stepsDone++) {

@@ -25,7 +25,8 @@ public final class Client implements AutoCloseable {
   public Client(InetSocketAddress server) throws LDAPException {
     LDAPConnectionOptions options = new LDAPConnectionOptions();
     options.setUseSynchronousMode(true);
-    options.setResponseTimeoutMillis(60_000);
+    options.setConnectTimeoutMillis(Server.HANG_MILLIS);
+    options.setResponseTimeoutMillis(Server.HANG_MILLIS);
     connection = new LDAPConnection(options, server.getHostString(), server.getPort());
   }
 

@@ -47,6 +47,9 @@ import java.util.stream.Collectors;
 
 /** One server, from its LDAP port down to its files. Its clock moves only when it is told to. */
 public final class Server implements AutoCloseable {
+  /** It only ends a wait for a server that hangs. No check is about speed. */
+  static final int HANG_MILLIS = 300_000;
+
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
@@ -143,7 +146,7 @@ public final class Server implements AutoCloseable {
     // A new one does not put off the groups that it has looked at lately.
     new MemberExpiry(directory, writer, core).run();
     expiry.run();
-    long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(HANG_MILLIS);
     while (new RecycleBin(directory).isFilling()) {
       if (System.nanoTime() - deadline > 0) {
         throw new Mismatch("tree delete", "its entries are never cleared away");
