@@ -46,6 +46,6 @@ The recipe's HAProxy ends a server's connections on 503, and keeps them on 404. 
 
 ## The cost
 
-When over a third of a site dies at once, the rest may close their ports for the last seconds of the rescue, where they used to say busy. A write that is under way at the closing has an unknown outcome at once, and not after 10 s.
+When over a third of a site dies at once, the rest close their ports if the rescue takes over 2 s, where they used to say busy. It [did so needlessly](bugs/survivors-of-half-a-site-all-closed-their-ports.md) at first. A write that is under way at the closing has an unknown outcome at once, and not after 10 s.
 
 **Tests.** `CannotServeTest`, `LifecycleTest`, `ReadinessTest`, `HangWatchTest` and `RevertTest`.

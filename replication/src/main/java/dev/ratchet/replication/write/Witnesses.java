@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -251,22 +252,24 @@ public final class Witnesses {
   }
 
   /**
-   * The members that are gone, if all witnesses are among them and the rest are a quorum. That
-   * quorum may need this server, which shows nothing without a witness, so it waits for none of
-   * them.
+   * The witnesses and members that are gone, if all witnesses are such mates and the other members
+   * are a quorum. That quorum may need this server, which shows nothing without a witness, so it
+   * waits for none of them. A rescue may have dropped them from the members already. A site's only
+   * member does wait, since its next witness is in another site.
    */
   private List<String> deserters() {
     MemberLists site = log.ledger().siteLists().of(self.settings().site());
-    if (!self.isServing() || !counted.stream().allMatch(peers.liveness()::isGone)) {
+    if (!self.isServing()
+        || !counted.stream().allMatch(it -> isMate(it) && peers.liveness().isGone(it))) {
       return List.of();
     }
     Set<String> left = site.everyone();
     List<String> gone =
-        left.stream()
+        Stream.concat(counted.stream(), left.stream())
             .filter(it -> !it.equals(self.address()) && peers.liveness().isGone(it))
             .toList();
     gone.forEach(left::remove);
-    return gone.containsAll(counted) && site.hasQuorum(left) ? gone : List.of();
+    return left.size() > 1 && site.hasQuorum(left) ? gone : List.of();
   }
 
   /**

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.Hang;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Room;
 import dev.ratchet.simulator.world.SimEdit;
@@ -271,6 +272,9 @@ class LeaseHistoriesTest {
   @Test
   void aServerThatCanShowNothingHoldsReadsBackWhileItsSiteGoesOnSaving() {
     story.network("ABD CE");
+    story.until(() -> story.members("D").equals("ABD"));
+    // Or its new witnesses would count at once.
+    story.server("D").hang(Hang.JOURNAL);
     story.seconds(1);
     story.save("A");
 
@@ -278,6 +282,9 @@ class LeaseHistoriesTest {
     SimRequest read = story.send("D", null);
     story.seconds(0.6);
     assertThat(read.answered()).isFalse();
+    story.server("D").cure();
+    story.seconds(0.5);
+    assertThat(read.succeeded()).isTrue();
     story.settle();
   }
 

@@ -14,6 +14,8 @@ import dev.ratchet.simulator.world.SimSession;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,6 +95,19 @@ class CannotServeTest {
     assertThat(closedWithin(20 * SECOND)).isEmpty();
     cluster.heal();
     assertThat(closedWithin(10 * SECOND)).isEmpty();
+  }
+
+  /** As when a site's servers were dealt out to two rooms in turn, and one room fails. */
+  @ParameterizedTest
+  @CsvSource({"8, s0 s4", "10, s0 s4", "12, s0 s2 s6", "12, s0 s2 s4"})
+  void survivorsThatLoseBothWitnessesStayOpenThroughARescue(int servers, String lost) {
+    for (Consumer<Machine> fault : List.<Consumer<Machine>>of(Machine::crash, Machine::pause)) {
+      found(servers, 2);
+      List<Machine> gone = Stream.of(lost.split(" ")).map(cluster::machine).toList();
+      gone.forEach(busy::spare);
+      gone.forEach(fault);
+      assertThat(closedWithin(6 * SECOND)).isEmpty();
+    }
   }
 
   private void found(int servers, int sites) {
