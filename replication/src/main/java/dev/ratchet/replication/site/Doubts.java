@@ -123,6 +123,8 @@ public final class Doubts {
   private boolean heardAtGate;
   private boolean begun;
   private boolean asking;
+  private long nextAskAt;
+  private long writeUsn = -1;
   private long provenUsn = -1;
   private long scannedUsn;
   private long judgedUsn = -1;
@@ -148,9 +150,12 @@ public final class Doubts {
     self.again();
   }
 
-  /** Every change up to here is common, and is in doubt only if {@link #take} says so. */
-  long judgedUsn() {
-    return judgedUsn;
+  /**
+   * Whether the write that waits first is common, and so is in doubt only if {@link #take} says so.
+   */
+  boolean isJudged(long usn) {
+    writeUsn = usn;
+    return usn <= judgedUsn;
   }
 
   /** For a write of this run, in the order of their USNs. Null if it raced nothing. */
@@ -185,14 +190,28 @@ public final class Doubts {
     boolean anyWrite = log.ledger().lastWriteUsn() > provenUsn;
     if (!anyWrite || log.ledger().format() < Format.SIXTH || leases.isCurrent()) {
       provenUsn = Math.max(provenUsn, commonUsn);
-    } else if (commonUsn > provenUsn && !asking) {
+    } else if (commonUsn > provenUsn && !asking && isWorthAsking(commonUsn)) {
       asking = true;
+      nextAskAt = self.now() + self.timing().lease();
+      self.again();
       leases.await(current -> {
         asking = false;
         provenUsn = Math.max(provenUsn, current ? commonUsn : -1);
         self.again();
       });
     }
+  }
+
+  /**
+   * A server that is left out needs a round of asks for each proof, and its rounds are paced. One
+   * that no client waits for would keep the next client waiting, so it is rare.
+   */
+  private boolean isWorthAsking(long commonUsn) {
+    return !leases.isLeftOut()
+        || leases.isAwaited()
+        || (writeUsn > provenUsn && writeUsn <= commonUsn)
+        || (answers.firstUsn() > provenUsn && answers.firstUsn() <= commonUsn)
+        || self.now() >= nextAskAt;
   }
 
   /** What has come in a layer is a backlog, and too old for a race. */

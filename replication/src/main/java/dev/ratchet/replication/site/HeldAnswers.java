@@ -27,6 +27,11 @@ final class HeldAnswers {
     return commonUsn;
   }
 
+  /** What the next answer waits for, or -1. */
+  long firstUsn() {
+    return held.isEmpty() ? -1 : held.element().usn;
+  }
+
   void await(long usn, SessionWaiter waiter) {
     held.add(new Held(usn, count++, self.now(), waiter));
   }

@@ -115,6 +115,11 @@ final class ReadLeases {
     arrived.add(waiter);
   }
 
+  /** Whether a request has come in this turn, whose asks would serve another as well. */
+  boolean isAwaited() {
+    return !arrived.isEmpty();
+  }
+
   void received(Mate mate, Grant grant) {
     mate.lease.received(grant, self.timing().lease());
     leftOut = grant.millis() == 0;

@@ -141,7 +141,7 @@ public final class Site implements Pacing {
   /** Whether the journal up to a USN is common, so that a write there may be acknowledged. */
   public boolean isSaved(long usn) {
     // Safety rule: site-shows-first.
-    return usn <= doubts.judgedUsn();
+    return doubts.isJudged(usn);
   }
 
   /** For a write of this run that {@link #isSaved}: null, unless it has raced a conditional one. */

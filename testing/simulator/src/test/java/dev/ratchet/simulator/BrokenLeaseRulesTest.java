@@ -15,7 +15,7 @@ class BrokenLeaseRulesTest extends BrokenRules {
             "a write waits until it is common",
             SiteShowsSavedWrites.NAME,
             "LeaseHistoriesTest.aSlowServerNeverAnswersWithoutASavedWrite",
-            new Patch("Site", "usn <= doubts.judgedUsn()", "true")),
+            new Patch("Site", "doubts.isJudged(usn)", "true")),
         rule(
             "a member vouches only for what its holders show",
             SiteShowsSavedWrites.NAME,
