@@ -1,6 +1,8 @@
 package dev.ratchet.simulator;
 
+import static dev.ratchet.simulator.world.SimEdit.Kind.CONDITIONAL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.check.OperatorsPrevail;
@@ -8,6 +10,8 @@ import dev.ratchet.simulator.world.Damage;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.SimRequest;
+import dev.ratchet.simulator.world.SimSession;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -129,6 +133,26 @@ class ReopenHistoriesTest {
     story.cluster.heal();
 
     story.until(() -> story.shows("A", write) && story.shows("D", write));
+  }
+
+  /** An open bug: see journal/bugs/an-open-intent-counts-as-given-up.md. */
+  @Test
+  void anIntentOnMondaysDisksStillCountsAsGivenUp() {
+    story = Story.of(3);
+    story.save("A", new SimSession(), CONDITIONAL);
+    SimRequest write = story.send("A", CONDITIONAL);
+    story.until(write::stamped);
+    Map<Machine, DiskImage> underWay = snapshots();
+    story.until(write::succeeded);
+    giveUpAWeek(underWay);
+    OperatorsPrevail.requireWithout(givenUp, story.cluster.living());
+
+    story.seconds(10);
+
+    assertThatThrownBy(
+            () -> OperatorsPrevail.requireWithout(givenUp, story.cluster.living()),
+            "if the bug is fixed, require that the check passes")
+        .hasMessageContaining("took a change that a reopen had given up");
   }
 
   private Fact revertToBeforeASecondSite() {
