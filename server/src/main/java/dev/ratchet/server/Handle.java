@@ -8,6 +8,7 @@ import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.ReplicaEvent;
 import dev.ratchet.replication.port.Timing;
 import dev.ratchet.server.token.GenerationToken;
+import java.util.function.BiFunction;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -52,9 +53,16 @@ final class Handle implements ReplicaHandle {
   private final byte[] startToken;
   private final Runnable onChange;
   private final HangWatch hang;
+  private final BiFunction<SessionWaiter, Duration, SessionWaiter> limit;
   private volatile boolean changed;
 
   Handle(Replica replica, EventQueue events, GenerationToken token, Runnable onChange) {
+    this(replica, events, token, onChange, TimeLimit::on);
+  }
+
+  /** {@code limit} is as {@link TimeLimit#on}. */
+  Handle(Replica replica, EventQueue events, GenerationToken token, Runnable onChange, BiFunction<SessionWaiter, Duration, SessionWaiter> limit) {
+    this.limit = limit;
     this.replica = replica;
     this.events = events;
     this.owner = new OwnerEvents(replica.owner(), events);
@@ -96,7 +104,7 @@ final class Handle implements ReplicaHandle {
 
   @Override
   public void await(SessionToken session, SessionWaiter waiter) {
-    events.post(new Await((to, then) -> to.await(session, then), TimeLimit.on(waiter, PATIENCE)));
+    events.post(new Await((to, then) -> to.await(session, then), limit.apply(waiter, PATIENCE)));
   }
 
   @Override
@@ -117,7 +125,7 @@ final class Handle implements ReplicaHandle {
 
   @Override
   public void awaitCurrent(SessionWaiter waiter) {
-    events.post(new Await(Replica::awaitCurrent, TimeLimit.on(waiter, PATIENCE)));
+    events.post(new Await(Replica::awaitCurrent, limit.apply(waiter, PATIENCE)));
   }
 
   @Override
@@ -132,18 +140,18 @@ final class Handle implements ReplicaHandle {
 
   @Override
   public void awaitCommon(long usn, SessionWaiter waiter) {
-    SessionWaiter limited = TimeLimit.on(waiter, PATIENCE.plusMillis(Timing.DEFAULT.answer()));
+    SessionWaiter limited = limit.apply(waiter, PATIENCE.plusMillis(Timing.DEFAULT.answer()));
     events.post(new Await((to, then) -> to.awaitCommon(usn, then), limited));
   }
 
   @Override
   public void refresh(SessionWaiter waiter) {
-    events.post(new Await(Replica::refresh, TimeLimit.on(waiter, PATIENCE)));
+    events.post(new Await(Replica::refresh, limit.apply(waiter, PATIENCE)));
   }
 
   @Override
   public void catchUp(SessionWaiter waiter) {
-    events.post(new Await(Replica::catchUp, TimeLimit.on(waiter, PATIENCE)));
+    events.post(new Await(Replica::catchUp, limit.apply(waiter, PATIENCE)));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.ratchet.write;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
@@ -26,23 +25,26 @@ import org.jspecify.annotations.Nullable;
 public final class Departures {
   private final Directory directory;
   private final ReplicaHandle replica;
+  private final Pauses pauses;
   private final LateWrites lateWrites;
   private final Predicate<AttributeType> secret;
 
   Departures(
       Directory directory,
       ReplicaHandle replica,
+      Pauses pauses,
       LateWrites lateWrites,
       Predicate<AttributeType> secret) {
     this.secret = secret;
     this.directory = directory;
     this.replica = replica;
+    this.pauses = pauses;
     this.lateWrites = lateWrites;
   }
 
   /** What the owner must announce for a write. It reads the write's entry. */
   public List<WriteNotice> notices(ParsedWrite update, WriteOptions options) {
-    WriteJob job = new WriteJob(directory, update, options.needingOwner(), WriteGuard.NONE);
+    WriteJob job = new WriteJob(directory, pauses, update, options.needingOwner(), WriteGuard.NONE);
     // The owner works the date out again, and may round it up.
     long date = replica.timeMillis() - job.waitedMillis() + 1;
     return job.hasCondition() && directory.get(update.dn()) instanceof Entry entry
@@ -61,11 +63,11 @@ public final class Departures {
    */
   public CompletableFuture<Boolean> mayLeave(
       ParsedWrite update, WriteOptions options, Executor reading) {
-    WriteJob job = new WriteJob(directory, update, options, WriteGuard.NONE);
+    WriteJob job = new WriteJob(directory, pauses, update, options, WriteGuard.NONE);
     long early = Math.max(0, Versions.GIVING_UP_MILLIS - job.waitedMillis());
     return CompletableFuture.supplyAsync(
             () -> new Rivalry(directory).outline(update, options.treeDelete()),
-            CompletableFuture.delayedExecutor(early, MILLISECONDS, reading))
+            task -> pauses.after(early, () -> reading.execute(task)))
         .thenCompose(outline -> {
           Judgement judgement = new Judgement(job, outline);
           replica.submit(judgement);

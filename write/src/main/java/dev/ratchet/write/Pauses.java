@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.ratchet.model.Versions;
+import java.util.function.LongFunction;
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
 import java.time.InstantSource;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
@@ -47,6 +50,7 @@ public final class Pauses implements AutoCloseable {
   private volatile OptionalLong lastGapNanos = OptionalLong.empty();
   private final InstantSource wall;
   private final LongSupplier nanos;
+  private final LongFunction<Executor> timer;
   private final Thread ticker = Thread.ofPlatform().name("pauses").daemon().unstarted(this::tick);
   private volatile Runnable listener = () -> {};
   private volatile int count;
@@ -61,6 +65,12 @@ public final class Pauses implements AutoCloseable {
 
   /** Something must call {@link #count} several times a second, or else {@link #watch}. */
   public Pauses(InstantSource wall, LongSupplier nanos) {
+    this(wall, nanos, millis -> CompletableFuture.delayedExecutor(millis, MILLISECONDS));
+  }
+
+  /** {@code timer} puts a task off for so many milliseconds of the monotonic clock. */
+  public Pauses(InstantSource wall, LongSupplier nanos, LongFunction<Executor> timer) {
+    this.timer = timer;
     this.wall = wall;
     this.nanos = nanos;
     lookedMillis = wall.millis();
@@ -89,6 +99,11 @@ public final class Pauses implements AutoCloseable {
   /** The monotonic clock. */
   public long nanos() {
     return nanos.getAsLong();
+  }
+
+  /** Runs a brief task once the monotonic clock has gone so far. */
+  public void after(long millis, Runnable task) {
+    timer.apply(millis).execute(task);
   }
 
   /** It does not look at the clocks, so it may lag by a few milliseconds. */

@@ -34,6 +34,7 @@ final class WriteJob {
   private static final long TURN_WITHIN_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Directory directory;
+  private final Pauses pauses;
   private final ParsedWrite update;
   private final WriteOptions options;
   private final WriteGuard guard;
@@ -43,13 +44,15 @@ final class WriteJob {
   private @Nullable Filter assertion;
   private @Nullable OwnOperation own;
 
-  private long progressNanos = System.nanoTime();
+  private long progressNanos;
   private boolean partlyDone;
   private boolean savedAlone;
   private boolean hasTurn;
 
-  WriteJob(Directory directory, ParsedWrite update, WriteOptions options, WriteGuard guard) {
+  WriteJob(Directory directory, Pauses pauses, ParsedWrite update, WriteOptions options, WriteGuard guard) {
     this.directory = directory;
+    this.pauses = pauses;
+    progressNanos = pauses.nanos();
     this.update = update;
     this.options = options;
     this.guard = guard;
@@ -60,8 +63,8 @@ final class WriteJob {
     }
   }
 
-  WriteJob(Directory directory, OwnOperation own, WriteOptions options) {
-    this(directory, new ParsedWrite.Modify(own.target().dn(), List.of()), options, WriteGuard.NONE);
+  WriteJob(Directory directory, Pauses pauses, OwnOperation own, WriteOptions options) {
+    this(directory, pauses, new ParsedWrite.Modify(own.target().dn(), List.of()), options, WriteGuard.NONE);
     this.own = own;
   }
 
@@ -194,14 +197,14 @@ final class WriteJob {
 
   /** False if it has waited so long that its client has probably given up. */
   boolean beginTurn() {
-    long waited = System.nanoTime() - progressNanos;
+    long waited = pauses.nanos() - progressNanos;
     hasTurn = true;
     progressNanos += waited;
     return waited < TURN_WITHIN_NANOS;
   }
 
   boolean mayTryAgain() {
-    return System.nanoTime() - progressNanos < RETRY_FOR_NANOS;
+    return pauses.nanos() - progressNanos < RETRY_FOR_NANOS;
   }
 
   /** Part of a tree delete is saved. The assertion held when it began. */
@@ -209,7 +212,7 @@ final class WriteJob {
     partlyDone = true;
 
     assertion = null;
-    progressNanos = System.nanoTime();
+    progressNanos = pauses.nanos();
   }
 
   /** A step in two sites takes all earlier steps with it, so the last one decides. */

@@ -108,7 +108,7 @@ public final class Writer implements AutoCloseable {
     this.replica = replica;
     this.pauses = pauses;
     this.lateWrites = new LateWrites(pauses, replica, directory);
-    this.departures = new Departures(directory, replica, lateWrites, secret);
+    this.departures = new Departures(directory, replica, pauses, lateWrites, secret);
     this.rivals = new RivalWrites(new RivalKeys(directory));
     this.numbers = new Numbers(directory);
     this.forgetting = new Forgetting(replica);
@@ -126,7 +126,7 @@ public final class Writer implements AutoCloseable {
    */
   public CompletableFuture<WriteResult> write(
       ParsedWrite update, WriteOptions options, WriteGuard guard) {
-    WriteJob job = new WriteJob(directory, update, options, guard);
+    WriteJob job = new WriteJob(directory, pauses, update, options, guard);
     long bytes = valueBytes(update);
     long waitNanos = bytes < LargeWritePace.LARGE_BYTES ? 0 : largeWrites.takeTurn(bytes);
     if (waitNanos > 0) {
@@ -145,7 +145,7 @@ public final class Writer implements AutoCloseable {
   }
 
   CompletableFuture<WriteResult> writeOwn(OwnOperation operation, WriteOptions options) {
-    WriteJob job = new WriteJob(directory, operation, options);
+    WriteJob job = new WriteJob(directory, pauses, operation, options);
     startAside(job);
     return job.result();
   }

@@ -2,6 +2,7 @@ package dev.ratchet.security.route;
 
 import dev.ratchet.model.OwnerRequest;
 import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.write.Pauses;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,9 +16,11 @@ final class OwnerWatch implements OwnerRequest {
   private static final long PAUSE_MILLIS = 100;
 
   private final ReplicaHandle replica;
+  private final Pauses pauses;
   private final AtomicBoolean lost = new AtomicBoolean();
 
-  OwnerWatch(ReplicaHandle replica) {
+  OwnerWatch(ReplicaHandle replica, Pauses pauses) {
+    this.pauses = pauses;
     this.replica = replica;
   }
 
@@ -55,8 +58,7 @@ final class OwnerWatch implements OwnerRequest {
   @Override
   public void failed(boolean mayHaveRun) {
     if (!mayHaveRun && isLost()) {
-      CompletableFuture.delayedExecutor(PAUSE_MILLIS, TimeUnit.MILLISECONDS)
-          .execute(() -> replica.owner().submit(this));
+      pauses.after(PAUSE_MILLIS, () -> replica.owner().submit(this));
     }
   }
 }

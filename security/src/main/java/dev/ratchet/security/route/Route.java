@@ -64,7 +64,7 @@ public final class Route implements AutoCloseable {
     this.replica = replica;
     this.end = end;
     this.awaitAudit = awaitAudit;
-    watch = new OwnerWatch(replica);
+    watch = new OwnerWatch(replica, writer.pauses());
   }
 
   public static ExecutorService newPool() {

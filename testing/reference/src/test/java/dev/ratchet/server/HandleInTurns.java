@@ -13,7 +13,8 @@ public final class HandleInTurns {
 
   public HandleInTurns(Replica core) {
     this.core = core;
-    handle = new Handle(core, events, GenerationToken.of(List.of()), () -> {});
+    // A simulated thread is never stuck, so the core ends each wait by its own clock.
+    handle = new Handle(core, events, GenerationToken.of(List.of()), () -> {}, (waiter, _) -> waiter);
   }
 
   public ReplicaHandle handle() {

@@ -19,6 +19,8 @@ import dev.ratchet.write.Pauses;
 import dev.ratchet.write.Writer;
 import dev.ratchet.write.request.Requester;
 import dev.ratchet.write.request.ServerWrite;
+import dev.ratchet.simulator.world.Scheduler;
+import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -33,6 +35,7 @@ final class RealGuest implements Guest {
   final Directory directory;
 
   private final Machine machine;
+  private final Scheduler scheduler;
   private final Tasks tasks = new Tasks();
   private HandleInTurns turns;
   private ReplicaHandle core;
@@ -42,13 +45,16 @@ final class RealGuest implements Guest {
   private boolean ended;
 
   /** The store is a copy of the import. It gets all that the process's disk has applied. */
-  RealGuest(Machine machine, Path store) {
+  RealGuest(Machine machine, Scheduler scheduler, Path store) {
+    this.scheduler = scheduler;
     this.machine = machine;
     try {
       directory = Directory.open(store, StoreSettings.forMemory(0).withClock(this::time));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    // A flush by the machine's clock would decide which adds wait for their numbers.
+    directory.upkeep().close();
   }
 
   private Instant time() {
@@ -59,11 +65,15 @@ final class RealGuest implements Guest {
     return machine.now() * 1000;
   }
 
+  private Executor after(long millis) {
+    return task -> scheduler.after(millis * 1000, () -> tasks.execute(task));
+  }
+
   @Override
   public void begin(Replica replica) {
     turns = new HandleInTurns(replica);
     core = turns.handle();
-    pauses = new Pauses(this::time, this::nanos);
+    pauses = new Pauses(this::time, this::nanos, this::after);
     writer = new Writer(directory, core, ReadAccess::secret, pauses, _ -> tasks);
   }
 
