@@ -59,6 +59,21 @@ The goal rested on a wrong guess: that most bugs of those modules are about what
 
 What helped was features, and then density. Three of the nine were missed until the draws went back to an entry's parents and children, to the names that values wait for, and to fewer URLs. Nobody checked that each switch also fails its fix's own test, so a miss could be a switch that does nothing.
 
+## Why it failed on 32 cores
+
+The first run on all 32 cores, at a load of 200, took 958 seconds, and 23 of 139 tests failed. None reported a mismatch: clients could not connect within ten seconds, and the shrinking of such failures ran into the limit of ten minutes.
+
+The thread dumps showed over 5,000 threads, and most workers that were running stood in `Thread.start`. JUnit's default pool adds a worker whenever one waits for a future, and had used 81. Each play has four servers, and each server started 26 threads for passwords. The LDAP client starts a thread to connect. Each store that closes also frees shared arenas, for which the JVM must visit every thread. A play that failed as it began left its servers running, which fed the rest.
+
+| Tried | Result |
+|---|---|
+| Eight cores for the JVM, and a cap on the default pool. | Under 900 threads. But the worker that hands out seeds also runs some, and the others stood idle for two minutes behind one slow seed. |
+| Eight cores, and JUnit's plain pool of workers. | Under 1,000 threads. Chosen. |
+
+The slow seed pulled a crowd in batches of at most three changes. Each batch spent its time in `AffectedGroups`, which reads up to 1,024 entries below one that a conflict moves. A backlog now comes in at most 100 batches, which changes only the pulls of crowds.
+
+The 24 simulated seeds and 41 of the model's took 102 seconds, and 530 seconds of processor time. So CI runs 48 of the 128, and the long tier runs all.
+
 ## The partial models stay
 
 None was folded in, since the new model is not as strict as any of them. `NamesModelTest` decides the values that are "maybe" here. `StoreModelTest` has crashes, purges and old formats. `MembershipModelTest` and `RulesModelTest` judge rights in cases that this model leaves out, and `SpellingsModelTest` adds a value again under a new rule.
@@ -67,7 +82,7 @@ None was folded in, since the new model is not as strict as any of them. `NamesM
 
 The simulator keeps its disks, links and bit sets. A process may also have a `Guest`: a real directory that gets each change as the simulated store applies it, with a real `Writer` and route. After a crash or a revert the guest is rebuilt from the import and the journal, so no real file has to be reverted. The pools of `Writer` and of the route are passed in, and their tasks run in the core's own steps.
 
-With those pools alone, two runs of a seed differed within the first three requests. The cause was the timer of `Security`, whose chores use the core from another thread. With that passed in too, two seeds each ran alike twice. A third, on a very busy machine, differed by a millisecond after 36 simulated seconds. The cause is not known, and the waits that are listed below are suspects. So there is no test of replay yet.
+With those pools alone, two runs of a seed differed within the first three requests. The cause was the timer of `Security`, whose chores use the core from another thread. With that passed in too, two seeds each ran alike twice. A third, on a very busy machine, differed by a millisecond after 36 simulated seconds. Five things still went by the machine's clock: `TimeLimit`, `OwnerWatch`, `Departures`, a write's limit on retries, and the store's flushes. With those moved or stopped, all 24 seeds gave the same answers at the same times in two runs, at loads of about 180 and 50. Which of the five it had been is not known.
 
 Forty seeds passed, with 4,556 writes: 3,925 were saved, 464 refused and 167 left unknown. With conditional writes made on any server in place of the owner, two of three seeds failed on the counter.
 
@@ -76,5 +91,5 @@ What is left:
 - The checker is a ledger of counters, swaps, adds and one register. The model itself could judge these seeds, if it took each write's seen set from the journal of its origin.
 - Memory snapshots need a guest that can be replayed. Read-only servers need their link on the simulator's ports.
 - Real files, layers and mounts are not exercised there: a mount reaches the guest as plain changes.
-- `TimeLimit`, `OwnerWatch`, `Departures`, `HeldNumbers` and a write's limit on retries still use the machine's clock or threads of their own. The seeds avoid deletes and unique rules for that reason, and the timer's chores do not run.
+- `HeldNumbers` has a thread of its own, which an add needs only after a flush. The seeds have no flushes, deletes or unique rules, and the timer's chores do not run.
 - Only one fault strikes at a time. The faults of sick servers are not among them.

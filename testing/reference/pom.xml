@@ -14,8 +14,8 @@
     <test.forks>1</test.forks>
     <!-- This JVM lives long enough for the optimising compiler to pay.
          Its many servers size their pools by the cores, and thousands of threads make it crawl.
-         So it sees few cores, and JUnit starts no further seed while one waits. -->
-    <test.compiler>-XX:+UseParallelGC -XX:ActiveProcessorCount=8 -Djunit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor=1</test.compiler>
+         So it sees few cores. With the default pool, JUnit would start further seeds while some wait. -->
+    <test.compiler>-XX:+UseParallelGC -XX:ActiveProcessorCount=8 -Djunit.jupiter.execution.parallel.config.executor-service=worker_thread_pool</test.compiler>
   </properties>
 
   <dependencies>

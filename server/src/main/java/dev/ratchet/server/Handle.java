@@ -8,12 +8,12 @@ import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.ReplicaEvent;
 import dev.ratchet.replication.port.Timing;
 import dev.ratchet.server.token.GenerationToken;
-import java.util.function.BiFunction;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** One run's replica, for the threads that serve clients. */
@@ -61,7 +61,12 @@ final class Handle implements ReplicaHandle {
   }
 
   /** {@code limit} is as {@link TimeLimit#on}. */
-  Handle(Replica replica, EventQueue events, GenerationToken token, Runnable onChange, BiFunction<SessionWaiter, Duration, SessionWaiter> limit) {
+  Handle(
+      Replica replica,
+      EventQueue events,
+      GenerationToken token,
+      Runnable onChange,
+      BiFunction<SessionWaiter, Duration, SessionWaiter> limit) {
     this.limit = limit;
     this.replica = replica;
     this.events = events;

@@ -1,6 +1,5 @@
 package dev.ratchet.write;
 
-
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.ReplicaHandle;

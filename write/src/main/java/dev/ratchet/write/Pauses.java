@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.ratchet.model.Versions;
-import java.util.function.LongFunction;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
 import java.time.InstantSource;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 
 /**

@@ -99,7 +99,12 @@ final class TreeDeletes {
           }
         };
     WriteJob job =
-        new WriteJob(directory, writer.pauses(), new ParsedWrite.Delete(directory.base()), TREE.by(command), author);
+        new WriteJob(
+            directory,
+            writer.pauses(),
+            new ParsedWrite.Delete(directory.base()),
+            TREE.by(command),
+            author);
     Objects.requireNonNull(job.doomed()).carryOut(hidden);
     writer.startAside(job);
     return job.result();

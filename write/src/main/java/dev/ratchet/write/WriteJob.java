@@ -49,7 +49,12 @@ final class WriteJob {
   private boolean savedAlone;
   private boolean hasTurn;
 
-  WriteJob(Directory directory, Pauses pauses, ParsedWrite update, WriteOptions options, WriteGuard guard) {
+  WriteJob(
+      Directory directory,
+      Pauses pauses,
+      ParsedWrite update,
+      WriteOptions options,
+      WriteGuard guard) {
     this.directory = directory;
     this.pauses = pauses;
     progressNanos = pauses.nanos();
@@ -64,7 +69,12 @@ final class WriteJob {
   }
 
   WriteJob(Directory directory, Pauses pauses, OwnOperation own, WriteOptions options) {
-    this(directory, pauses, new ParsedWrite.Modify(own.target().dn(), List.of()), options, WriteGuard.NONE);
+    this(
+        directory,
+        pauses,
+        new ParsedWrite.Modify(own.target().dn(), List.of()),
+        options,
+        WriteGuard.NONE);
     this.own = own;
   }
 

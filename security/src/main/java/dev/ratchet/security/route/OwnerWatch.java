@@ -3,8 +3,6 @@ package dev.ratchet.security.route;
 import dev.ratchet.model.OwnerRequest;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.write.Pauses;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 

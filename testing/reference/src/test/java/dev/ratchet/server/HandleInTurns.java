@@ -14,7 +14,8 @@ public final class HandleInTurns {
   public HandleInTurns(Replica core) {
     this.core = core;
     // A simulated thread is never stuck, so the core ends each wait by its own clock.
-    handle = new Handle(core, events, GenerationToken.of(List.of()), () -> {}, (waiter, _) -> waiter);
+    handle =
+        new Handle(core, events, GenerationToken.of(List.of()), () -> {}, (waiter, _) -> waiter);
   }
 
   public ReplicaHandle handle() {

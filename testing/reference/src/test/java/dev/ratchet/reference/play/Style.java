@@ -10,6 +10,9 @@ import java.io.IOException;
  * server restarts. Style 0 does nothing of the kind.
  */
 public record Style(long number) {
+  /** Only a crowd needs more. Each batch of it can read a thousand siblings. */
+  private static final int MOST_BATCHES = 100;
+
   /** They go by the step's text, so a step keeps its choices as a history shrinks. */
   Dice dice(Step step, String purpose) {
     return new Dice(number * 1_000_003 + (step + purpose).hashCode());
@@ -26,7 +29,9 @@ public record Style(long number) {
         if (holds) {
           server.core().hold();
         }
-        server.core().batch = number == 0 || dice.oneIn(2) ? Integer.MAX_VALUE : 1 + dice.below(3);
+        int unit = 1 + server.backlogFrom(source) / MOST_BATCHES;
+        server.core().batch =
+            number == 0 || dice.oneIn(2) ? Integer.MAX_VALUE : unit * (1 + dice.below(3));
         server.core().pull(source.core());
         return holds;
       }

@@ -166,6 +166,12 @@ public final class Server implements AutoCloseable {
             .thenAccept(answer -> asked.forEach(call -> call.complete(answer)));
   }
 
+  /** How many changes a pull would bring. */
+  public int backlogFrom(Server source) {
+    Set<Stamp> own = stamps();
+    return (int) source.stamps().stream().filter(stamp -> !own.contains(stamp)).count();
+  }
+
   private Set<Stamp> stamps() {
     return core.journal().stream().map(Change::stamp).collect(Collectors.toSet());
   }

@@ -69,7 +69,9 @@ public final class SimulatedSeed implements AutoCloseable {
     cluster.world.host(machine -> {
       try {
         guests.put(
-            machine, new RealGuest(machine, cluster.world.scheduler, founding.copyTo(folder.resolve("s" + stores++))));
+            machine,
+            new RealGuest(
+                machine, cluster.world.scheduler, founding.copyTo(folder.resolve("s" + stores++))));
         return guests.get(machine);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
