@@ -299,5 +299,6 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [The final check of 0.6.0](final-check-of-0.6.0.md)
 - [The final check of 0.7.0](final-check-of-0.7.0.md)
 - [What the fixes of 0.7.0 cost in speed](cost-of-the-fixes-of-0.7.0.md)
+- [What the fixes of 0.8.0 cost in speed](cost-of-the-fixes-of-0.8.0.md)
 - [One model of the directory](one-model.md)
 - [Making a trial cheap, and hard to lose](a-trial-that-is-hard-to-lose.md)
