@@ -212,12 +212,26 @@ class OwnerHistoriesTest {
   /** Its witnesses would still confirm its writes, and it hears nothing of its successor. */
   @Test
   void anOwnerThatIsCutOffStopsBeforeItsSuccessorBegins() {
+    cutOffTheOwner(0);
+    cutOffTheOwner(6);
+    cutOffTheOwner(11);
+  }
+
+  /**
+   * For so many tenths of a second, it still renews its lease through the third site, while its
+   * successor has already lost it. Much of the lease is then left as the successor claims.
+   */
+  private static void cutOffTheOwner(int tenths) {
     Story story = Story.inSites(9, 3);
     assertThat(owner(story, save(story, "A"))).isEqualTo("A");
-    story.network("ADG BCEFHI");
 
     List<SimRequest> beyond = new ArrayList<>();
     for (int i = 0; i < 150; i++) {
+      if (i == tenths) {
+        story.network("ADG BCEFHI");
+      } else if (i == 0) {
+        story.network("ADGCFI BCEFHI");
+      }
       story.send("A", CONDITIONAL);
       beyond.add(story.send("B", CONDITIONAL));
       sendPastWaits(story, "A");
