@@ -35,9 +35,15 @@ The waste was elsewhere. Under load some entry of nearly every slice differs, so
 | Buckets of neighbouring IDs, so that a second look reads only a few | Not built. It needs no state, but changes the requests, and both releases must be able to compare a half-upgraded cluster. |
 | **A server keeps the hashes of its last three slices** | Chosen. That is 2 MB each, and no request changes. |
 
-Two servers of 2M entries, each on four cores that other work shared, took 1,500 writes and 1,250 reads a second. With one run each, 0.7.0 needed 110 s, and the new code 23 s.
+Two servers on four cores each took 1,500 writes and 1,250 reads a second. Both releases sample the indexes alike.
 
-That is 86,000 entries a second, or eight minutes for 40M, against a target of five. The profile is now flat. Two fifths are the checks of the cache and the names, a sixth the substring lists, and a tenth the records themselves.
+| | 0.7.0 | Each entry read once |
+|---|---|---|
+| 1M entries, three alternating runs on a quiet host, in s | 21.3, 28.0, 24.1 | 9.7, 11.3, 6.7 |
+| The servers' write p50 in the worst 5 s of those, in ms | 4.5, 4.1, 5.0 | 7.2, 8.0, 5.2 |
+| 2M entries, one run on cores that other work shared, in s | 110 | 23 |
+
+In the first row the load ended after about 24 s, which helps 0.7.0. The median is 103,000 entries a second, or six and a half minutes for 40M, against a target of five. The profile is now flat. Two fifths are the checks of the cache and the names, a sixth the substring lists, and a tenth the records themselves.
 All servers still go from slice to slice together, so the slowest of 320 sets the pace of each. Nothing was run at that size.
 
 ## `check`

@@ -50,7 +50,7 @@ A wrong verdict costs bandwidth or a change of roles. No promise rests on it, so
 | Gatherer (`Gathering`) | Its site | Lags, has a slow disk, or is silent for 60 ms. A mate that lags no longer counts in who hears most. |
 | Read lease (`Latecomers`) | Its site's writes | Is late, straggles or lags, as before. |
 | Witness (`WitnessChoice`) | One server's reads and writes | Has been named late for 3 s, which includes lagging. It is passed over for 30 s. A slow mate still comes before a server beyond the WAN. |
-| A place in the owner's wave (`ClusterCatchUp`) | Conditional writes everywhere | Is quiet, or lags and another server has spoken for its site. |
+| A place in the owner's wave (`ClusterCatchUp`) | Conditional writes everywhere | Is quiet. [Lagging is not enough](bugs/conditional-writes-wait-for-a-lossy-leaf.md). |
 | Remote witness, deputy, detour | A site's writes | They follow the tree's links and the members. |
 | Owner (`Owner`, `OwnerSearch`) | Conditional writes everywhere | Lags or has a slow disk, while some voter is fit. It resigns, and the others also stop asking it. |
 | Member (`MemberChoice`) | Its site | Is silent or has a slow disk, as before. One that lags is not added, and lets a mate act first when the two lose touch. |
@@ -98,7 +98,7 @@ Before the fix for a second cut, one first cut took 1.4 s on a machine with a lo
 - **A server whose witnesses were cut off went back to them every 250 ms,** until they were out of reach. 0.7.0's code does that too.
 - **Only the taker of a transfer judged itself.** A source that read slowly was kept, and so was a relay that neither passed its files on nor got ready. See [the bug](bugs/a-source-that-read-slowly-was-kept.md).
 - **Both servers of an evenly busy site of two lagged,** because idle sites set the median. Their links and the owner's role then moved, which cost a write a second.
-- **Every conditional write still waited for a lossy leaf of the tree.** In the simulator it took 563 and 596 ms instead of 213, and now takes 241 and 306.
+- **Every conditional write still waited for a lossy leaf of the tree.** In the simulator it took 563 and 596 ms instead of 213. Our fix took 241 and 306, but [was unsafe](bugs/conditional-writes-wait-for-a-lossy-leaf.md), and is taken back.
 
 ## What is left
 

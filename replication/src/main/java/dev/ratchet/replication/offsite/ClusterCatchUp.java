@@ -295,13 +295,13 @@ final class ClusterCatchUp {
   }
 
   /**
-   * A server that lags is needed only until another has spoken for its site. One large change can
-   * fill a slow line for long, either way. No write is saved over it meanwhile.
+   * One large change can fill a slow line for long, either way. No write is saved over it
+   * meanwhile.
    */
   private boolean goesOnWithout(Peer peer, Wave wave) {
     if (peer.isClosed()
         || peer.quietMillis() > self.timing().quiet()
-        || ((wave.leftTree || peer.lags()) && wave.sites.contains(peer.hello().site()))) {
+        || (wave.leftTree && wave.sites.contains(peer.hello().site()))) {
       return true;
     }
     boolean blocked =
