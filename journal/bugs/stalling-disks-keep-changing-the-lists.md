@@ -18,3 +18,5 @@ Each of these records is a sync on all 40 servers, so each stall brings about th
 It takes dozens of disks that all stall for half a second, each at its own moments, and real servers have not shown it.
 
 **Test.** None. The figures are for the core of `37e5c204`, where `./ratchet simulate --seed 71050018` takes minutes.
+
+On the core of `ad250889`, the seed 91001778 fails with the same notices in its trace: 35 servers whose disks are called slow in turn. It was the only failure among 7,500 new seeds.
