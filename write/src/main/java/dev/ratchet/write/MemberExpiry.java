@@ -56,14 +56,23 @@ public final class MemberExpiry implements Runnable {
 
   private final Map<Long, Reviewed> reviewed = new HashMap<>();
 
-  /**
-   * How long this server leaves the write to the one that wrote the end. Short draws are rare, so
-   * that few of hundreds of servers come first together.
-   */
-  private final long patienceMillis =
-      (long) (500 + 1000 * Math.log10(ThreadLocalRandom.current().nextDouble(1, 1000)));
+  /** How long this server leaves the write to the one that wrote the end. */
+  private final long patienceMillis;
 
+  /**
+   * Short draws of the patience are rare, so that few of hundreds of servers come first together.
+   */
   public MemberExpiry(Directory directory, Writer writer, ReplicaHandle replica) {
+    this(
+        directory,
+        writer,
+        replica,
+        (long) (500 + 1000 * Math.log10(ThreadLocalRandom.current().nextDouble(1, 1000))));
+  }
+
+  public MemberExpiry(
+      Directory directory, Writer writer, ReplicaHandle replica, long patienceMillis) {
+    this.patienceMillis = patienceMillis;
     this.directory = directory;
     this.writer = writer;
     this.replica = replica;

@@ -47,6 +47,9 @@ import java.util.stream.Collectors;
 
 /** One server, from its LDAP port down to its files. Its clock moves only when it is told to. */
 public final class Server implements AutoCloseable {
+  /** The median of a real server's draw, which would keep a seed from replaying. */
+  private static final long PATIENCE_MILLIS = 3200;
+
   /** It only ends a wait for a server that hangs. No check is about speed. */
   static final int HANG_MILLIS = 300_000;
 
@@ -82,7 +85,7 @@ public final class Server implements AutoCloseable {
     writer = new Writer(directory, core, ReadAccess::secret, none);
     core.feed(writer);
     security = new Security(directory, writer, core, SiteHelp.NONE, null);
-    expiry = new MemberExpiry(directory, writer, core);
+    expiry = new MemberExpiry(directory, writer, core, PATIENCE_MILLIS);
     byte[] password = Founding.ADMIN_PASSWORD.getBytes(UTF_8);
     administrator =
         security.bind("cn=admin," + Tree.BASE_DN, password, "127.0.0.1").join().caller();
@@ -144,7 +147,7 @@ public final class Server implements AutoCloseable {
   /** Makes at once the writes that the server's timer would make soon. */
   public void finishChores() {
     // A new one does not put off the groups that it has looked at lately.
-    new MemberExpiry(directory, writer, core).run();
+    new MemberExpiry(directory, writer, core, PATIENCE_MILLIS).run();
     expiry.run();
     long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(HANG_MILLIS);
     while (new RecycleBin(directory).isFilling()) {
