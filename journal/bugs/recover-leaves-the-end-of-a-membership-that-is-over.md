@@ -6,6 +6,7 @@
 
 **Cause.** Read, and not traced: `EndChanges` keeps the end of a member that is deleted or past its end, since that member is still stored. The end goes only when `SpentEnds` takes both out.
 
-**Why it came by chance.** Each server draws how long its chores wait, which is the only chance that we found on this path. The model's servers now all use the median of that draw.
+**Why it came by chance.** Each server draws how long its chores wait, which is the only chance that we found on this path. The model's servers now all use the median of that draw. Seed 20 then meets it too, with a group that was deleted.
+We did not check whether the end goes by itself when the chores next run. The model compares before they do.
 
-**Test.** The model's history of the same name is expected to fail.
+**Test.** The model's two histories `recover-leaves-the-end-…` are expected to fail. Their seeds are skipped until then.
