@@ -14,10 +14,12 @@ import dev.ratchet.state.GroupEnds;
 import dev.ratchet.state.StoredEnd;
 import dev.ratchet.store.StoreClosedException;
 import dev.ratchet.write.request.WriteResult;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -82,32 +84,39 @@ public final class MemberExpiry implements Runnable {
   /** Throws for as long as a group keeps failing, but only after it has done the others. */
   @Override
   public void run() {
+    var _ = advance();
+  }
+
+  /** One {@link #run}. The result is complete once the writes that it began have ended. */
+  public CompletableFuture<Void> advance() {
+    List<CompletableFuture<?>> begun = new ArrayList<>();
     try {
       if (!replica.knowsTime()) {
-        return;
+        return CompletableFuture.completedFuture(null);
       }
       TimedGroups groups = EndedMembers.of(directory.published());
       reviewed.keySet().retainAll(groups.ids());
       for (long id : groups.ids()) {
-        failedReviews.attempt(id, () -> reviewIfDue(id, groups.endsOf(id)));
+        failedReviews.attempt(id, () -> reviewIfDue(id, groups.endsOf(id), begun));
       }
-      var _ = spent.run(groups);
+      begun.add(spent.run(groups));
       for (GroupFailures failures : List.of(failedReviews, failedWrites, spent.failures)) {
         failures.requireNone(groups.ids());
       }
     } catch (StoreClosedException runEnded) {
       // The next run goes on.
     }
+    return CompletableFuture.allOf(begun.toArray(CompletableFuture<?>[]::new));
   }
 
-  private void reviewIfDue(long id, GroupEnds ends) {
+  private void reviewIfDue(long id, GroupEnds ends, List<CompletableFuture<?>> begun) {
     long now = replica.timeMillis();
     if (heldUntil.getOrDefault(id, 0L) <= now
         && !ends.isEmpty()
         && !isReviewed(id, ends, now)
         && replica.isCurrent()
         && directory.get(id) instanceof Entry group) {
-      review(group, ends, now);
+      begun.add(review(group, ends, now));
     }
   }
 
@@ -118,7 +127,7 @@ public final class MemberExpiry implements Runnable {
         && now < last.untilMillis;
   }
 
-  private void review(Entry group, GroupEnds ends, long now) {
+  private CompletableFuture<?> review(Entry group, GroupEnds ends, long now) {
     ShownEnds reader = new ShownEnds(new EntryFinder(directory.published()));
     List<StoredEnd> come =
         ends.come(now)
@@ -135,11 +144,11 @@ public final class MemberExpiry implements Runnable {
     if (due > now) {
       failedWrites.clear(group.id());
       reviewed.put(group.id(), new Reviewed(ends, ends.countUpTo(now), due));
-      return;
+      return CompletableFuture.completedFuture(null);
     }
     var write = new EndChore(EndChore.Step.ANNOUNCE, come).start(group, writer);
     heldUntil.put(group.id(), Times.NEVER);
-    var _ = write.thenAccept(result -> written(group.id(), result));
+    return write.thenAccept(result -> written(group.id(), result));
   }
 
   private void written(long group, WriteResult result) {

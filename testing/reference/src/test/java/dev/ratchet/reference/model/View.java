@@ -95,6 +95,22 @@ public final class View {
     return !facts.of(group, Fact.End.class).isEmpty();
   }
 
+  /**
+   * The lines of the ends that have come for deleted members. Each shows unless some server had
+   * saved its coming before it heard of the delete, which no request decides.
+   */
+  public List<String> lingeringEnds() {
+    Attribute attribute = Attribute.MEMBER_END;
+    return tree.entries().stream()
+        .flatMap(group ->
+            values(group, attribute).keySet().stream()
+                .filter(end -> Integer.parseInt(end.split("@", 2)[0]) <= hour)
+                .filter(end -> !tree.isLive(end.split("@", 2)[1]))
+                .map(end ->
+                    Expected.line(group, attribute.ldapName, Texts.shown(tree, attribute, end))))
+        .toList();
+  }
+
   boolean hasHad(String entry, Attribute attribute) {
     return facts.of(entry, Value.class).stream().anyMatch(it -> it.fact().attribute() == attribute);
   }

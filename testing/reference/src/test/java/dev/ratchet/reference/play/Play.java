@@ -10,6 +10,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SimpleBindRequest;
 import com.unboundid.ldap.sdk.unboundidds.OneTimePassword;
 import dev.ratchet.directory.recycle.RecycleBin;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.reference.draw.Dice;
 import dev.ratchet.reference.model.Attribute;
 import dev.ratchet.reference.model.Expected;
@@ -47,6 +48,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -63,7 +65,11 @@ final class Play implements AutoCloseable {
   /** After it, each server has every write. */
   private static final List<Step> HEAL = Step.parseAll("a pull b\na pull c\nb pull a\nc pull b");
 
+  /** All of a server's changes, with those that servers made of their own accord, in one hour. */
+  private record Journal(Set<Stamp> changes, int hour) {}
+
   private final Model model = new Model();
+  private final Map<Journal, Set<String>> shownWith = new HashMap<>();
   private final Uuids uuids = new Uuids();
   private final Map<String, Server> servers = new LinkedHashMap<>();
   private final Map<String, Client> admins = new HashMap<>();
@@ -157,6 +163,11 @@ final class Play implements AutoCloseable {
         Server.answerRollCalls(servers.values());
       }
       server.finishChores();
+      servers.forEach((name, other) -> {
+        if (other != server && style.hasTurn(step, name)) {
+          other.finishChores();
+        }
+      });
       churned |= step.verb().equals("churn");
       if (churned && Set.of("churn", "pull").contains(step.verb())) {
         // Until they are folded, each read would go over all the removals.
@@ -268,8 +279,7 @@ final class Play implements AutoCloseable {
     entries.addAll(admin.search("cn=config", Client.ANY, "*", "+"));
     Set<String> lines = Sight.without(Sight.LOCAL, uuids.lines(entries));
     Mismatch.requireNone("search", new Expected(model.view(name), Handles.ADMIN).faultsOf(lines));
-    Mismatch.requireEqual(
-        "agreement", agreed.computeIfAbsent(model.position(name), _ -> lines), lines);
+    requireAgreement(name, lines);
     Sight sight = new Sight(name, servers.get(name), admin, model, uuids, entries);
     for (Route route : routes) {
       Dice dice = style.dice(step, route.getClass().getSimpleName());
@@ -277,6 +287,16 @@ final class Play implements AutoCloseable {
         route.check(sight, dice);
       }
     }
+  }
+
+  private void requireAgreement(String name, Set<String> lines) {
+    View view = model.view(name);
+    Journal journal = new Journal(servers.get(name).stamps(), view.hour);
+    Mismatch.requireEqual("agreement", shownWith.computeIfAbsent(journal, _ -> lines), lines);
+    Set<String> decided = new LinkedHashSet<>(lines);
+    view.lingeringEnds().forEach(decided::remove);
+    Mismatch.requireEqual(
+        "agreement", agreed.computeIfAbsent(model.position(name), _ -> decided), decided);
   }
 
   @Override

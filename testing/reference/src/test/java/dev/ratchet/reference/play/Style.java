@@ -39,6 +39,11 @@ public record Style(long number) {
     return false;
   }
 
+  /** Whether a server that has no part in the step does its chores meanwhile. */
+  boolean hasTurn(Step step, String server) {
+    return number != 0 && dice(step, "chores of " + server).oneIn(2);
+  }
+
   /** Returns whether the server has restarted. */
   boolean tend(Step step, Server server) throws IOException {
     switch (number == 0 ? -1 : dice(step, "tend").below(40)) {

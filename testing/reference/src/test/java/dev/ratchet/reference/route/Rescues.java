@@ -93,6 +93,8 @@ public final class Rescues {
       new Recovery(entries, new Recoveries(server.directory(), writes(server)), List.of(), false)
           .run(entries.choose(List.of(Tree.BASE_DN), true), it -> problems.add(it.problem()));
     }
+    // An end that came while its member or group was deleted shows until a server has saved that.
+    server.finishChores();
     if (problems.stream().allMatch(String::isEmpty)) {
       compare(
           "recover",

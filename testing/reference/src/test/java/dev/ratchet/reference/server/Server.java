@@ -19,6 +19,7 @@ import dev.ratchet.security.Security;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.route.Route;
 import dev.ratchet.store.StoreSettings;
 import dev.ratchet.write.MemberExpiry;
 import dev.ratchet.write.Pauses;
@@ -84,7 +85,9 @@ public final class Server implements AutoCloseable {
     Pauses none = new Pauses(InstantSource.fixed(Texts.START.plusSeconds(1L << 30)), () -> 0);
     writer = new Writer(directory, core, ReadAccess::secret, none);
     core.feed(writer);
-    security = new Security(directory, writer, core, SiteHelp.NONE, null);
+    security =
+        new Security(
+            directory, writer, core, SiteHelp.NONE, null, Route.newPool(), new NoRepeats());
     expiry = new MemberExpiry(directory, writer, core, PATIENCE_MILLIS);
     byte[] password = Founding.ADMIN_PASSWORD.getBytes(UTF_8);
     administrator =
@@ -147,8 +150,8 @@ public final class Server implements AutoCloseable {
   /** Makes at once the writes that the server's timer would make soon. */
   public void finishChores() {
     // A new one does not put off the groups that it has looked at lately.
-    new MemberExpiry(directory, writer, core, PATIENCE_MILLIS).run();
-    expiry.run();
+    new MemberExpiry(directory, writer, core, PATIENCE_MILLIS).advance().join();
+    expiry.advance().join();
     long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(HANG_MILLIS);
     while (new RecycleBin(directory).isFilling()) {
       if (System.nanoTime() - deadline > 0) {
@@ -175,7 +178,7 @@ public final class Server implements AutoCloseable {
     return (int) source.stamps().stream().filter(stamp -> !own.contains(stamp)).count();
   }
 
-  private Set<Stamp> stamps() {
+  public Set<Stamp> stamps() {
     return core.journal().stream().map(Change::stamp).collect(Collectors.toSet());
   }
 
