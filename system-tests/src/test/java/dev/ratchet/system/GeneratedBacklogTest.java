@@ -3,12 +3,25 @@ package dev.ratchet.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.disk.DataDirectory;
+import dev.ratchet.disk.DiskLimits;
+import dev.ratchet.disk.FileDisk;
+import dev.ratchet.disk.FileJournal;
+import dev.ratchet.disk.JournalListener;
+import dev.ratchet.model.Change;
 import dev.ratchet.platform.Json;
+import dev.ratchet.state.change.Payload;
+import dev.ratchet.state.change.PlainOp;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** A revert behind a backlog that takes the bulk path, checked against what it must leave. */
+/** Holds generated backlogs against what they must leave, and against a real journal. */
 class GeneratedBacklogTest {
   @AutoClose final PortRange ports = PortRange.any();
 
@@ -24,5 +37,47 @@ class GeneratedBacklogTest {
     Report report = Json.read(Report.class, Programs.ratchet(command).ok().getBytes(UTF_8));
     assertThat(report.promises()).extracting(Verdict::promise).contains("First answers", "Backlog");
     assertThat(report.promises()).allMatch(Verdict::kept);
+  }
+
+  @Test
+  void itsChangesAreSpelledAsThoseOfARealLoad(@TempDir Path folder) throws IOException {
+    Path ldif = folder.resolve("hospital.ldif");
+    Programs.ratchet("bench", "generate", "--entries", 5000, "--out", ldif).ok();
+    try (Cluster cluster = Cluster.up("--servers", 2, "--ldif", ldif)) {
+      String load = "bench shift --entries 5000 --writes 400 --reads 1 --seconds 2 --warm-up 1";
+      cluster.ratchet((Object[]) load.split(" ")).ok();
+      cluster.lab().stop(List.of("s0"));
+      Path data = cluster.lab().server("s0").data();
+      List<String> real = shapesIn(data);
+      Path name = folder.resolve("backlog.json");
+      Programs.ratchet(
+              "bench", "backlog", data, "--entries", 5000, "--changes", 10_000, "--out", name)
+          .ok();
+      List<String> all = shapesIn(data);
+      Set<String> generated = Set.copyOf(all.subList(real.size(), all.size()));
+
+      assertThat(real).containsAll(generated);
+      // The rest are such as the first add of all, or a member's return to a group.
+      assertThat(real).filteredOn(generated::contains).hasSizeGreaterThan(real.size() * 9 / 10);
+    }
+  }
+
+  /** Each write's operations and provenance, with their names, values and numbers blanked. */
+  private static List<String> shapesIn(Path data) throws IOException {
+    try (DataDirectory directory =
+            DataDirectory.ofAnyCluster(data, DiskLimits.of(Long.MAX_VALUE, 0));
+        FileDisk disk = directory.open(directory.current(), JournalListener.NONE)) {
+      FileJournal journal = disk.journal();
+      List<Change> changes = new ArrayList<>();
+      while (changes.size() < journal.lastUsn()) {
+        changes.addAll(journal.read(changes.size(), journal.lastUsn(), Integer.MAX_VALUE));
+      }
+      return changes.stream()
+          .filter(change -> !change.control())
+          .map(Change::payload)
+          .map(bytes -> Payload.decode(bytes) + " " + Payload.provenance(bytes, new PlainOp()))
+          .map(text -> text.replaceAll("(?i)(uuid|rdn|server|origin|present)=[^,]*|@\\w+|\\d+", ""))
+          .toList();
+    }
   }
 }

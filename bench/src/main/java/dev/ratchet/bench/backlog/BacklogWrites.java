@@ -15,7 +15,7 @@ final class BacklogWrites {
    * @param owner the user, or the device's place among those added. One server writes to each.
    * @param micros when a client would have made it, at the peak rate
    */
-  record Write(Key key, long value, long owner, long micros) {}
+  record Write(long index, Key key, long value, long owner, long micros) {}
 
   /** Resets, group edits, adds and deletes. No delete comes before the add that it undoes. */
   private static final String TURNS = "rgrarrgargrardgrrgrd";
@@ -53,10 +53,10 @@ final class BacklogWrites {
             + Math.floorMod(draw(~index), MICROS_A_WRITE);
     return switch (TURNS.charAt(turn)) {
       case 'r' -> reset(index, micros);
-      case 'g' -> editGroup(nth, micros);
-      case 'a' -> device(nth, Key.PRESENT, micros);
+      case 'g' -> editGroup(index, nth, micros);
+      case 'a' -> device(index, nth, Key.PRESENT, micros);
       // A session deletes any of its devices, whose mean age is then a quarter of the time so far.
-      default -> device(nth + nth / 8, Key.ABSENT, micros);
+      default -> device(index, nth + nth / 8, Key.ABSENT, micros);
     };
   }
 
@@ -73,20 +73,21 @@ final class BacklogWrites {
   private Write reset(long index, long micros) {
     double draw = (draw(index) >>> 11) * 0x1p-53;
     int user = users.forward(Shuffle.rank(draw, hospital.users(), backlog.unevenKeys()));
-    return new Write(new Key(Key.Kind.PASSWORD, user), micros, user, micros);
+    return new Write(index, new Key(Key.Kind.PASSWORD, user), micros, user, micros);
   }
 
-  private Write editGroup(long nth, long micros) {
+  private Write editGroup(long index, long nth, long micros) {
     long past = nth - openCovers;
     boolean ends = past >= 0 && past % 2 == 0;
     long duty = past < 0 ? nth : ends ? past / 2 : openCovers + past / 2;
     int user = Math.floorMod(draw(duty + backlog.changes()), hospital.users());
-    return new Write(new Key(Key.Kind.COVER, user), ends ? Key.ABSENT : Key.PRESENT, user, micros);
+    return new Write(
+        index, new Key(Key.Kind.COVER, user), ends ? Key.ABSENT : Key.PRESENT, user, micros);
   }
 
-  private Write device(long nth, long value, long micros) {
+  private Write device(long index, long nth, long value, long micros) {
     long number = draw(nth + 2 * backlog.changes()) >>> 1 | 1L << 32;
-    return new Write(new Key(Key.Kind.DEVICE, number), value, nth, micros);
+    return new Write(index, new Key(Key.Kind.DEVICE, number), value, nth, micros);
   }
 
   long draw(long index) {

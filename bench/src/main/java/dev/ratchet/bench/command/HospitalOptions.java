@@ -23,7 +23,7 @@ final class HospitalOptions {
 
   @Option(
       names = "--realistic",
-      description = "Varied attributes and photos; in a backlog also 320 origins and real times.")
+      description = "Varied attributes and photos; in a backlog also real times.")
   boolean realistic;
 
   Hospital hospital() {
