@@ -43,7 +43,7 @@ What we got wrong on the way:
 - **A swap still needs its millisecond.** We deleted the rule that dates it just before its arrival, and a test showed the tie that it prevents.
 
 A counter's version no longer has to rise, so it is not held to 1,000 writes a second.
-One weakness is left. When a plain password beats a stepped one at a heal, the password's version falls. A connection to a read-only server that had signed in with the stepped one then stays signed in.
+When a plain password beats a stepped one at a heal, the password's version falls. Read-only servers [had counted on its rising](bugs/sign-in-at-a-read-only-server-outlives-a-beaten-password.md).
 
 ## Notices
 

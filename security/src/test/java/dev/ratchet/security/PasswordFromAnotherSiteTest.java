@@ -8,7 +8,10 @@ import static dev.ratchet.write.fixture.WritableStore.person;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.security.policy.Caller;
+import dev.ratchet.write.request.WriteOptions;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -60,6 +63,24 @@ class PasswordFromAnotherSiteTest {
   void aLockThatArrivesWithThePasswordHolds() {
     there.save(RESET, modify(BOB, "add: nsAccountLock|nsAccountLock: TRUE"));
     assertThat(here.signsIn(BOB, "new")).isFalse();
+  }
+
+  @Test
+  void aSignInAtAReadOnlyServerEndsWhenAnOlderPlainWriteBeatsItsConditionalPassword() {
+    there.save(RESET);
+    here.core.pass(1000);
+    WriteOptions conditional =
+        WriteOptions.NONE.asserting(Filter.createPresenceFilter("userPassword")).needingOwner();
+    String change = modify(BOB, "replace: userPassword|userPassword: " + hash("mine"));
+    assertThat(here.start(change, conditional).join().saved()).isTrue();
+    Caller signedIn = here.bind(BOB, "mine").caller();
+    Caller caller =
+        signedIn.restingOn(new Caller.Proof(new byte[0], true, signedIn.passwordVersion()));
+    assertThat(caller.knowsPasswordOf(here.entry(BOB))).isTrue();
+
+    here.core.pull(there.core);
+    assertThat(here.signsIn(BOB, "new")).isTrue();
+    assertThat(caller.knowsPasswordOf(here.entry(BOB))).isFalse();
   }
 
   @Test

@@ -91,6 +91,10 @@ final class SignIns {
     return here(asked)
         .thenCompose(local -> {
           boolean good = !local.caller().isAnonymous();
+          if (good) {
+            // The vault gets a new password before the copy shows its change.
+            local.caller().outlives(Account.passwordVersion(account));
+          }
           if (good && !usesGrace(local)) {
             if (uplink.address().isPresent()) {
               local.caller().expectTicket(reports.send(account.id(), asked));

@@ -1,11 +1,14 @@
 package dev.ratchet.security.policy;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.state.change.EntryId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +27,7 @@ public final class Caller {
    * What a sign-in rests on at a read-only server, whose entries have no passwords.
    *
    * @param bytes a full server's ticket, or else the password
-   * @param passwordVersion any later write to the account's passwords ends the sign-in
+   * @param passwordVersion that of the account's passwords when it was given
    */
   public record Proof(byte[] bytes, boolean isTicket, long passwordVersion) {}
 
@@ -37,6 +40,12 @@ public final class Caller {
 
   /** The stored values that it has proved or set, and perhaps an {@link Account#origin}. */
   private volatile List<byte[]> passwords;
+
+  /**
+   * With a proof, the versions of the account's passwords that do not end the sign-in. They cannot
+   * be told by their order, since a plain write can beat a conditional one with a higher version.
+   */
+  private volatile Set<Long> provedVersions = Set.of();
 
   private volatile Judgement judgement;
   private volatile boolean ended;
@@ -108,8 +117,14 @@ public final class Caller {
   public Caller restingOn(Proof given) {
     Caller copy =
         new Caller(id, dn, client, root, List.of(), passwordVersion, mark, judgement.standing);
-    copy.proof = given;
+    copy.adopt(given);
     return copy;
+  }
+
+  /** Lets the sign-in outlive this version of the passwords, which its copy may still show. */
+  public synchronized void outlives(long version) {
+    provedVersions =
+        Stream.concat(provedVersions.stream(), Stream.of(version)).collect(toUnmodifiableSet());
   }
 
   /** Null on a full server. */
@@ -131,6 +146,7 @@ public final class Caller {
 
   /** The answers to pipelined writes may come in any order. */
   public synchronized void adopt(Proof later) {
+    outlives(later.passwordVersion);
     if (proof == null || later.passwordVersion >= proof.passwordVersion) {
       proof = later;
     }
@@ -188,8 +204,8 @@ public final class Caller {
 
   /** Whether the account still has a password that this caller has proved or set. */
   public boolean knowsPasswordOf(Entry account) {
-    if (proof instanceof Proof given) {
-      return Account.passwordVersion(account) <= given.passwordVersion;
+    if (proof != null) {
+      return provedVersions.contains(Account.passwordVersion(account));
     } else if (Account.holdsAny(account, passwords)) {
       return true;
     } else if (Account.holdsUpgradeOf(account, passwordVersion)) {
