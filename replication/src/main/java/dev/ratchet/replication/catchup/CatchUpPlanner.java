@@ -216,7 +216,7 @@ public final class CatchUpPlanner {
       return;
     }
     Peer best = chooseSource();
-    if (best == null || !best.isLocal() || !sources.isSound(best)) {
+    if (best == null || !best.isLocal() || !sources.isSound(best) || sources.isTaken(best)) {
       if (site.endOfChain(this::mayJoin) instanceof Peer relay) {
         fetch.ask(relay);
         return;
@@ -412,10 +412,11 @@ public final class CatchUpPlanner {
   }
 
   private int rank(Peer peer) {
-    return (sources.isPassedOver(peer) ? 0 : 32)
-        + (peer.isLocal() ? 16 : 0)
-        + (peer.lags() ? 0 : 8)
-        + (suitsLayers(peer) ? 4 : 0)
+    return (sources.isPassedOver(peer) ? 0 : 64)
+        + (peer.isLocal() ? 32 : 0)
+        + (peer.lags() ? 0 : 16)
+        + (suitsLayers(peer) ? 8 : 0)
+        + (sources.isTaken(peer) ? 0 : 4)
         + (peer.needsMeAsWitness() ? 2 : 0)
         + (peer.isServing() ? 1 : 0);
   }

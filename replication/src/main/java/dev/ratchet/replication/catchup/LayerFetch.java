@@ -154,6 +154,7 @@ final class LayerFetch {
       end();
       peer.inbound().postpone(self.now() + BUSY_MILLIS);
       if (!busy.borrower().isEmpty()) {
+        sources.suppliesAnother(peer);
         peers.reach(busy.borrower());
       } else if (peer.inbound().state() == InboundReplication.State.BEHIND) {
         // It is in a replay of its own, which may be waiting for this server's changes.

@@ -5,7 +5,9 @@ import dev.ratchet.replication.link.Lag;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The peers that have let this catch-up down. They come last until it is over, so it never goes
@@ -18,6 +20,7 @@ final class Sources {
   private final LocalRun self;
   private final Peers peers;
   private final Map<String, Long> passedOverAt = new HashMap<>();
+  private final Set<String> taken = new HashSet<>();
   private long nextLookAt;
 
   Sources(LocalRun self, Peers peers) {
@@ -33,6 +36,15 @@ final class Sources {
 
   boolean isPassedOver(Peer peer) {
     return passedOverAt.containsKey(peer.address());
+  }
+
+  void suppliesAnother(Peer peer) {
+    taken.add(peer.address());
+  }
+
+  /** Whether it was found supplying another. It will be until that fetch is over. */
+  boolean isTaken(Peer peer) {
+    return taken.contains(peer.address());
   }
 
   /** Whether it is not to be asked yet, even if no other is known. */
@@ -55,5 +67,6 @@ final class Sources {
 
   void forgive() {
     passedOverAt.clear();
+    taken.clear();
   }
 }

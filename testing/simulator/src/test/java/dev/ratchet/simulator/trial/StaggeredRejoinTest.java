@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers that are behind by different amounts start one after another. */
 class StaggeredRejoinTest {
-  private static final Tuning SMALL =
+  static final Tuning SMALL =
       new Tuning(
           3_600_000,
           20_000,
