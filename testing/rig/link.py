@@ -1,6 +1,7 @@
 """The capped link between the sources' network namespace and the victim's."""
 
 import subprocess
+import sys
 from pathlib import Path
 
 from rig.host import Processes, Words, must
@@ -19,16 +20,29 @@ def new_namespace(processes: Processes, name: str) -> int:
     return holder.pid
 
 
+def join(holder: int, device: str) -> None:
+    must(*f"ip link add {device} type veth peer name {device} netns {holder}".split())
+
+
+def join_with_delay(processes: Processes, holder: int, round_trip_ms: int) -> None:
+    words = [sys.executable, "-BPm", "rig.delay", "capped", "beyond", round_trip_ms]
+    line = processes.start("delay", words, stdout=subprocess.PIPE)
+    assert line.stdout and line.stdout.readline()
+    must(*f"ip link set beyond netns {holder} name capped".split())
+
+
 class Link:
-    def __init__(self, processes: Processes, rate: str) -> None:
+    def __init__(self, processes: Processes, rate: str, round_trip_ms: int) -> None:
         holder = new_namespace(processes, "namespace")
         self.processes = processes
         self.cap = f"tbf rate {rate} burst 512k latency 10ms"
         self.beyond: Words = ["nsenter", "-t", holder, "-n"]
         self.sides: dict[str, Words] = {NEAR: [], FAR: self.beyond}
-        for device in ("capped", "bypass"):
-            pair = f"ip link add {device} type veth peer name {device} netns"
-            must(*pair.split(), holder)
+        join(holder, "bypass")
+        if round_trip_ms:
+            join_with_delay(processes, holder, round_trip_ms)
+        else:
+            join(holder, "capped")
         for host, side in self.sides.items():
             must(*side, "ip", "link", "set", "lo", "up")
             for device, address in (("capped", host), ("bypass", BYPASS[host])):

@@ -27,7 +27,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     founding.claim(options.work)
     with closing(Processes()) as processes:
-        link = Link(processes, options.link)
+        link = Link(processes, options.link, options.round_trip_ms)
         if options.trial == "check-caps":
             check_caps(options, link)
             return

@@ -37,6 +37,7 @@ class Options:
     no_scan: bool
     cpus: list[str]
     link: str
+    round_trip_ms: int
     disk_mib: int
     memory_gib: int
     java_opts: str
@@ -82,7 +83,8 @@ def parse() -> Options:
         "--quiet",
         type=int,
         default=35,
-        help="seconds for which a source must have had no upkeep after the backlog",
+        help="seconds for which a source must have had no upkeep after the backlog;"
+        " with 0 the sources are still merging and folding",
     )
     add("--settle", type=int, default=10, help="seconds of load before the fault")
     add("--load-seconds", type=int, default=30, help="and after it")
@@ -95,6 +97,7 @@ def parse() -> Options:
         help="of the victim, two sources, the load and, in a heal, the victim's mate",
     )
     add("--link", default="1gbit", help="the rate each way, as tc writes it")
+    add("--round-trip-ms", type=int, default=0, help="of the link")
     add("--disk-mib", type=int, default=250, help="the victim's, a second each way")
     add("--memory-gib", type=int, default=8, help="the victim's, with its page cache")
     add("--java-opts", default="-Xmx3g", help="the victim's")
