@@ -52,7 +52,7 @@ final class Connection extends LengthFieldBasedFrameDecoder {
   private String cause = "the connection closed";
 
   /** What the dialling end wants. */
-  record Dial(String address, Greeting.Purpose purpose, Conversation conversation) {}
+  record Dial(String address, Greeting greeting, Conversation conversation) {}
 
   Connection(Endpoint endpoint, Channel channel, @Nullable Dial dial) {
     super(MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
@@ -128,7 +128,7 @@ final class Connection extends LengthFieldBasedFrameDecoder {
         .eventLoop()
         .schedule(this::closeIfUngreeted, GREETING_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     if (dial != null) {
-      send(endpoint.greeting(dial.purpose()).encode());
+      send(dial.greeting().encode());
     }
   }
 
@@ -147,12 +147,6 @@ final class Connection extends LengthFieldBasedFrameDecoder {
       arrivingUntilNanos = System.nanoTime() + (isLong ? LONG_FRAME_GAP_NANOS : GAP_NANOS);
     }
     return null;
-  }
-
-  /** The inherited method would read on when a seed copy has asked for a pause. */
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    discardSomeReadBytes();
   }
 
   @Override
@@ -280,7 +274,7 @@ final class Connection extends LengthFieldBasedFrameDecoder {
     traffic = endpoint.trafficWith(peer);
     if (conversation == null) {
       send(endpoint.greeting(greeting.purpose()).encode());
-      conversation = endpoint.accept(greeting.purpose());
+      conversation = endpoint.accept(greeting);
     }
     trust = trustAfter(greeting);
     conversation.began(this, greeting);

@@ -45,7 +45,7 @@ final class Endpoint {
   private static final long KEYRING_POLL_MILLIS = 200;
 
   private final PeerSettings settings;
-  private final Function<Greeting.Purpose, Conversation> acceptor;
+  private final Function<Greeting, Conversation> acceptor;
   private final PeerTls tls;
   private final BlockedPeers blocked;
   private final SecureRandom random = new SecureRandom();
@@ -56,17 +56,14 @@ final class Endpoint {
   private final EventLoopGroup loops;
   volatile BiConsumer<Channel, byte[]> followers = (channel, _) -> channel.unsafe().closeForcibly();
 
-  /**
-   * All copies that this server sends share one thread, which no link waits for. The server knows
-   * it by its name, and lets clients go first.
-   */
-  private @Nullable EventLoopGroup seedLoop;
+  /** All files that this server sends or fetches share one thread, which no link waits for. */
+  private @Nullable EventLoopGroup fileLoop;
 
   /** For what blocks: name lookups and the files of seed copies. */
   private final ExecutorService workers =
       Executors.newCachedThreadPool(new DefaultThreadFactory("peer-worker", true));
 
-  Endpoint(PeerSettings settings, Function<Greeting.Purpose, Conversation> acceptor)
+  Endpoint(PeerSettings settings, Function<Greeting, Conversation> acceptor)
       throws IOException {
     this.settings = settings;
     this.acceptor = acceptor;
@@ -100,7 +97,11 @@ final class Endpoint {
   }
 
   void dial(String address, Greeting.Purpose purpose, Conversation conversation) {
-    if (!work(() -> connect(new Connection.Dial(address, purpose, conversation)))) {
+    dial(address, greeting(purpose), conversation);
+  }
+
+  void dial(String address, Greeting greeting, Conversation conversation) {
+    if (!work(() -> connect(new Connection.Dial(address, greeting, conversation)))) {
       conversation.ended("the run has ended");
     }
   }
@@ -121,15 +122,20 @@ final class Endpoint {
   }
 
   /** Completes once the connection is off the links' threads. */
-  synchronized ChannelFuture moveToSeedLoop(Connection connection) throws InterruptedException {
+  synchronized ChannelFuture moveToFileLoop(Connection connection) throws InterruptedException {
+    EventLoopGroup loop = fileLoop();
+    connection.channel().deregister().sync();
+    return loop.register(connection.channel());
+  }
+
+  private synchronized EventLoopGroup fileLoop() throws InterruptedException {
     if (workers.isShutdown()) {
       throw new InterruptedException("the run has ended");
     }
-    if (seedLoop == null) {
-      seedLoop = newLoops(1, "file-send");
+    if (fileLoop == null) {
+      fileLoop = newLoops(1, "file-link");
     }
-    connection.channel().deregister().sync();
-    return seedLoop.register(connection.channel());
+    return fileLoop;
   }
 
   private static EventLoopGroup newLoops(int threads, String name) {
@@ -151,8 +157,8 @@ final class Endpoint {
   void close() {
     workers.shutdownNow();
     synchronized (this) {
-      if (seedLoop != null) {
-        seedLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+      if (fileLoop != null) {
+        fileLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
       }
     }
     loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
@@ -168,8 +174,8 @@ final class Endpoint {
     return new Greeting(settings.address(), purpose, nonce, Format.NEWEST, random.nextLong());
   }
 
-  Conversation accept(Greeting.Purpose purpose) {
-    return acceptor.apply(purpose);
+  Conversation accept(Greeting caller) {
+    return acceptor.apply(caller);
   }
 
   boolean isBlocked(String address) {
@@ -203,7 +209,9 @@ final class Endpoint {
       return;
     }
     InetSocketAddress target;
+    EventLoopGroup group;
     try {
+      group = dial.greeting().purpose().carriesFiles() ? fileLoop() : loops;
       target = Addresses.resolve(dial.address());
       if (target.isUnresolved()) {
         throw new IllegalArgumentException("no host is named " + target.getHostString());
@@ -212,9 +220,12 @@ final class Endpoint {
       log.warn("cannot dial a peer: " + e.getMessage());
       conversation.ended("" + e.getMessage());
       return;
+    } catch (InterruptedException ended) {
+      conversation.ended("" + ended.getMessage());
+      return;
     }
     new Bootstrap()
-        .group(loops)
+        .group(group)
         .channel(EpollSocketChannel.class)
         .option(ChannelOption.TCP_NODELAY, true)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)

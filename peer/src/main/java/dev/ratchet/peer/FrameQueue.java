@@ -1,21 +1,32 @@
 package dev.ratchet.peer;
 
+import dev.ratchet.model.ByteWriter;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Hands a connection's frames to a thread that may block. While many wait, it reads no more. */
+/**
+ * Hands a link's frames to a thread that may block, in the order in which they were sent. The
+ * sender's credit bounds how many wait.
+ */
 final class FrameQueue implements Conversation {
-  private static final int MAX_QUEUED = 32;
-  private static final long MAX_QUEUED_BYTES = 32 << 20;
+  /** The lanes' pieces get credit as they arrive, until so many wait that have it. */
+  static final int MOST_CREDITED = 512;
 
-  private final Deque<Frame> queued = new ArrayDeque<>();
-  private long queuedBytes;
+  /** By their place among all that the other end has sent. */
+  private final Map<Long, Frame> queued = new HashMap<>();
+
+  private final Deque<Long> owedCredit = new ArrayDeque<>();
+  private long next;
+  private long unnumbered;
   private int peerFormat;
   private @Nullable Connection connection;
   private @Nullable String endCause;
@@ -24,7 +35,7 @@ final class FrameQueue implements Conversation {
    * A view taken on the event loop. The reader must not go through the Netty buffer: its slices
    * share one cursor with the buffer that the event loop is still filling.
    */
-  private record Frame(ByteBuffer bytes, ByteBuf owner, int length) {}
+  private record Frame(ByteBuffer bytes, ByteBuf owner) {}
 
   @Override
   public synchronized void began(Connection opened, Greeting peer) {
@@ -36,15 +47,33 @@ final class FrameQueue implements Conversation {
     notifyAll();
   }
 
+  /** The first connection's frames come before any lane's. */
   @Override
   public synchronized void frame(ByteBuf frame) {
-    if (connection != null && endCause == null) {
-      queued.add(new Frame(frame.nioBuffer(), frame.retain(), frame.readableBytes()));
-      queuedBytes += frame.readableBytes();
-      if (queued.size() >= MAX_QUEUED || queuedBytes > MAX_QUEUED_BYTES) {
-        connection.channel().config().setAutoRead(false);
+    add(unnumbered++, frame);
+  }
+
+  synchronized void pieceOfLane(ByteBuf frame) {
+    long place = frame.readLong();
+    add(place, frame);
+    owedCredit.add(place);
+    giveCredit();
+  }
+
+  private void add(long place, ByteBuf frame) {
+    if (endCause == null) {
+      queued.put(place, new Frame(frame.nioBuffer(), frame.retain()));
+      if (place == next) {
+        notifyAll();
       }
-      notifyAll();
+    }
+  }
+
+  private void giveCredit() {
+    while (connection != null
+        && !owedCredit.isEmpty()
+        && queued.size() - owedCredit.size() < MOST_CREDITED) {
+      var _ = connection.send(new ByteWriter().varLong(owedCredit.remove()));
     }
   }
 
@@ -70,29 +99,33 @@ final class FrameQueue implements Conversation {
     return peerFormat;
   }
 
-  /** The oldest frame, which is valid until {@link #drop} or {@link #close}. */
+  /** The next frame, which is valid until {@link #drop} or {@link #close}. */
   synchronized ByteBuffer peek(Duration patience) throws IOException, InterruptedException {
+    if (!awaitNext(patience)) {
+      throw new IOException(endCause);
+    }
+    return Objects.requireNonNull(queued.get(next)).bytes();
+  }
+
+  /** False if the link has ended without it. */
+  synchronized boolean awaitNext(Duration patience) throws IOException, InterruptedException {
     Connection from = awaitConnection();
     long deadline = System.nanoTime() + patience.toNanos();
-    while (queued.isEmpty()) {
+    while (!queued.containsKey(next) && endCause == null) {
       long left = deadline - System.nanoTime();
-      if (endCause != null || left <= 0) {
-        throw new IOException(endCause != null ? endCause : from.peer() + " stopped sending");
+      if (left <= 0) {
+        throw new IOException(from.peer() + " stopped sending");
       }
       TimeUnit.NANOSECONDS.timedWait(this, left);
     }
-    return queued.element().bytes();
+    return queued.containsKey(next);
   }
 
-  synchronized void drop() {
-    Frame taken = queued.remove();
-    taken.owner().release();
-    queuedBytes -= taken.length();
-    if (connection != null
-        && queued.size() <= MAX_QUEUED / 2
-        && queuedBytes <= MAX_QUEUED_BYTES / 2) {
-      connection.channel().config().setAutoRead(true);
-    }
+  /** Returns whether the frame came on the first connection. */
+  synchronized boolean drop() {
+    Objects.requireNonNull(queued.remove(next)).owner().release();
+    giveCredit();
+    return next++ < unnumbered;
   }
 
   synchronized byte[] take(Duration patience) throws IOException, InterruptedException {
@@ -105,7 +138,7 @@ final class FrameQueue implements Conversation {
 
   synchronized void close() {
     ended("the connection closed");
-    queued.forEach(frame -> frame.owner().release());
+    queued.values().forEach(frame -> frame.owner().release());
     queued.clear();
     if (connection != null) {
       connection.close();

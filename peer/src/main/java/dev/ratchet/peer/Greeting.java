@@ -12,7 +12,7 @@ import dev.ratchet.model.NewerFormatException;
  *
  * @param nonce tells this run from any other that advertises the same address
  * @param newestFormat the newest that the sender speaks
- * @param linkNonce drawn for this greeting alone
+ * @param linkNonce drawn for this greeting alone, except that a lane repeats its link's
  */
 record Greeting(String address, Purpose purpose, long nonce, int newestFormat, long linkNonce) {
   private static final int LAYOUT = 1;
@@ -28,7 +28,18 @@ record Greeting(String address, Purpose purpose, long nonce, int newestFormat, l
     JOURNAL,
     LAYERS,
     /** Only in an answer, from format 6: the caller's address leads to another server. */
-    NAMESAKE
+    NAMESAKE,
+    /** From format 6: one more connection for a {@link FileLink}. */
+    LANE;
+
+    boolean carriesFiles() {
+      return this == SEED || this == LAYERS || this == LANE;
+    }
+  }
+
+  /** For a lane of the link that began with this greeting. */
+  Greeting ofLane() {
+    return new Greeting(address, Purpose.LANE, nonce, newestFormat, linkNonce);
   }
 
   static Greeting read(ByteReader in) {

@@ -37,6 +37,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private final String address;
   private final LinkEvents events;
   private final Endpoint endpoint;
+  private final FileLinks files;
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, PeerLink> links = new ConcurrentHashMap<>();
   private final Map<String, OutgoingCalls> calls = new HashMap<>();
@@ -49,6 +50,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
     this.address = settings.address();
     this.events = events;
     this.endpoint = new Endpoint(settings, this::accept);
+    this.files = new FileLinks(endpoint);
   }
 
   /** Loads the native libraries. A start is quicker if a spare thread calls this first. */
@@ -116,9 +118,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   /** Dials a server for a seed, and runs the receiver on a thread that ends with this network. */
   public CompletableFuture<Void> fetchSeed(String source, FileLink.End receiver) {
-    FileLink link = new FileLink();
-    endpoint.dial(source, Purpose.SEED, link.frames);
-    return run(receiver, link);
+    return files.run(receiver, files.dial(source, Purpose.SEED));
   }
 
   public void serveSeeds(FileLink.End sender) {
@@ -127,50 +127,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   /** Dials a server of format 4 or later for its layers. The caller closes the link. */
   public FileLink openForLayers(String source) {
-    FileLink link = new FileLink();
-    endpoint.dial(source, Purpose.LAYERS, link.frames);
-    return link;
+    return files.dial(source, Purpose.LAYERS);
   }
 
   public void serveLayers(FileLink.End sender) {
     layers = sender;
-  }
-
-  private Conversation acceptForFiles(String what, FileLink.End sender) {
-    FileLink link = new FileLink();
-    FileLink.End offTheLinksThreads =
-        _ -> {
-          endpoint.moveToSeedLoop(link.frames.awaitConnection()).sync();
-          sender.use(link);
-        };
-    var _ =
-        run(offTheLinksThreads, link)
-            .whenComplete((_, failure) -> {
-              if (failure != null) {
-                PeerLog.LOG.log(
-                    System.Logger.Level.INFO,
-                    "sending " + what + " stopped: " + failure.getMessage());
-              }
-            });
-    return link.frames;
-  }
-
-  private CompletableFuture<Void> run(FileLink.End end, FileLink link) {
-    CompletableFuture<Void> done = new CompletableFuture<>();
-    Runnable task =
-        () -> {
-          try (link) {
-            end.use(link);
-            done.complete(null);
-          } catch (IOException | InterruptedException | RuntimeException e) {
-            done.completeExceptionally(e);
-          }
-        };
-    if (!endpoint.work(task)) {
-      link.close();
-      done.completeExceptionally(new IOException("the run has ended"));
-    }
-    return done;
   }
 
   /**
@@ -256,11 +217,12 @@ public final class PeerNetwork implements Network, AutoCloseable {
     endpoint.close();
   }
 
-  private Conversation accept(Purpose purpose) {
-    return switch (purpose) {
+  private Conversation accept(Greeting caller) {
+    return switch (caller.purpose()) {
       case LINK -> new PeerLink(lastNumber.incrementAndGet(), events, links);
-      case SEED -> acceptForFiles("a seed", seeds);
-      case LAYERS -> acceptForFiles("layers", layers);
+      case SEED -> files.accept(caller, "a seed", seeds);
+      case LAYERS -> files.accept(caller, "layers", layers);
+      case LANE -> files.acceptLane(caller);
       case PROBE, SWEEP, JOURNAL, NAMESAKE -> new Probe();
       case CALLS -> new IncomingCalls(handlers);
     };

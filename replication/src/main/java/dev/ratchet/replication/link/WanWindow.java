@@ -14,6 +14,7 @@ public final class WanWindow {
   private static final long LEAST_QUEUE_MILLIS = 5;
 
   private final int patience;
+  private final int largest;
   private long size = SMALLEST;
   private long leastMillis = Long.MAX_VALUE;
 
@@ -21,15 +22,16 @@ public final class WanWindow {
   private long leastLateMillis;
 
   public WanWindow() {
-    this(1);
+    this(1, LARGEST);
   }
 
   /**
    * @param patience it stops growing at the first late timing, and shrinks once so many in a row
    *     are late. A line's queue lasts, and the stall of a busy server does not.
    */
-  public WanWindow(int patience) {
+  public WanWindow(int patience, int largest) {
     this.patience = patience;
+    this.largest = largest;
   }
 
   public long size() {
@@ -56,7 +58,7 @@ public final class WanWindow {
     } else if (millis > aim) {
       size = Math.max(SMALLEST, size * aim / leastLateMillis);
     } else if (2 * inFlight >= size) {
-      size = Math.min(LARGEST, size + size / 4);
+      size = Math.min(largest, size + size / 4);
     }
   }
 }

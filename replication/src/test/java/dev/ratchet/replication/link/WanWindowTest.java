@@ -20,7 +20,7 @@ class WanWindowTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 5})
   void keepsTheQueueOfASlowLineShort(int patience) {
-    window = new WanWindow(patience);
+    window = new WanWindow(patience, 16 << 20);
     send(20, 10_000);
     send(20, 1000);
 
@@ -30,7 +30,7 @@ class WanWindowTest {
   @Test
   void aPatientWindowFillsTheLineThoughAServerKeepsStalling() {
     assertThat(sizeAmidStalls(new WanWindow())).isLessThan(1 << 20);
-    assertThat(sizeAmidStalls(new WanWindow(5))).isGreaterThanOrEqualTo(40 * 125_000);
+    assertThat(sizeAmidStalls(new WanWindow(5, 16 << 20))).isGreaterThanOrEqualTo(40 * 125_000);
   }
 
   /** On 1 Gbit/s over 40 ms, with every fourth timing 80 ms late. */

@@ -119,6 +119,9 @@ public final class Download implements FileLink.End {
     room.require(lacking);
     awaitsSource = true;
     link.send(new FileRequest(betweenSites, wanted).encode());
+    if (betweenSites) {
+      link.addLanes(lacking);
+    }
     awaitsSource = false;
   }
 
