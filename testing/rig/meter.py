@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from rig.servers import Servers
+from rig.servers import Server, Servers
 
 
 class Meter:
@@ -34,23 +34,24 @@ class Meter:
             if len(self.timeline) % 20 == 0:
                 self.threads_seen = self.threads_seen | self.threads()
 
-    def threads(self) -> dict[tuple[str, str], float]:
-        """The CPU seconds of each of the victim's, by its ID and kind."""
-        found: dict[tuple[str, str], float] = {}
-        if victim := self.servers.processes.running.get(self.servers.victim.name):
-            for task in Path(f"/proc/{victim.pid}/task").iterdir():
-                with suppress(OSError):
-                    kind = re.sub(
-                        r"[-#: ]*\d+", "", (task / "comm").read_text().strip()
-                    )
-                    nanos = int((task / "schedstat").read_text().split()[0])
-                    found[task.name, kind] = nanos / 1e9
+    def threads(self) -> dict[tuple[str, str, str], float]:
+        """The CPU seconds of each, by its server, its ID and its kind."""
+        found: dict[tuple[str, str, str], float] = {}
+        for server in self.servers.all:
+            if process := self.servers.processes.running.get(server.name):
+                for task in Path(f"/proc/{process.pid}/task").iterdir():
+                    with suppress(OSError):
+                        name = (task / "comm").read_text().strip()
+                        kind = re.sub(r"[-#: ]*\d+", "", name)
+                        nanos = int((task / "schedstat").read_text().split()[0])
+                        found[server.name, task.name, kind] = nanos / 1e9
         return found
 
-    def busiest_threads(self) -> dict[str, float]:
+    def busiest_threads(self, server: Server) -> dict[str, float]:
         seconds: dict[str, float] = defaultdict(float)
         for thread, used in (self.threads_seen | self.threads()).items():
-            seconds[thread[1]] += used - self.threads_before.get(thread, 0)
+            if thread[0] == server.name:
+                seconds[thread[2]] += used - self.threads_before.get(thread, 0)
         busiest = sorted(seconds.items(), key=lambda each: -each[1])[:8]
         return {name: round(used, 2) for name, used in busiest}
 
@@ -71,7 +72,9 @@ class Meter:
                 for server, before in self.cpu.items()
             },
             **self.servers.caps[self.servers.victim].used(),
-            "threads_cpu_s": self.busiest_threads(),
+            "threads_cpu_s": {
+                server.name: self.busiest_threads(server) for server in self.servers.all
+            },
             "host_load": round(os.getloadavg()[0], 1),
         }
 

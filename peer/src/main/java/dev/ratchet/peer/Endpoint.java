@@ -63,8 +63,7 @@ final class Endpoint {
   private final ExecutorService workers =
       Executors.newCachedThreadPool(new DefaultThreadFactory("peer-worker", true));
 
-  Endpoint(PeerSettings settings, Function<Greeting, Conversation> acceptor)
-      throws IOException {
+  Endpoint(PeerSettings settings, Function<Greeting, Conversation> acceptor) throws IOException {
     this.settings = settings;
     this.acceptor = acceptor;
     this.tls = new PeerTls(settings.keyring());

@@ -85,7 +85,9 @@ public final class FileLink implements AutoCloseable {
     return frames.awaitPeerFormat();
   }
 
-  /** For the receiver, which expects so many bytes from another site. No message may follow them. */
+  /**
+   * For the receiver, which expects so many bytes from another site. No message may follow them.
+   */
   public void addLanes(long bytes) throws IOException, InterruptedException {
     long wanted = peerFormat() < Format.SIXTH ? 0 : Math.min(Lanes.MOST, bytes / Lanes.BYTES_EACH);
     for (int i = 0; i < wanted; i++) {
