@@ -30,7 +30,10 @@ public final class CollectorPauses {
 
   /** It loads the management classes, so a start should not wait for it. */
   public static CollectorPauses ofThisProcess() {
-    List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
+    List<GarbageCollectorMXBean> collectors =
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .filter(collector -> !collector.getName().endsWith("Cycles"))
+            .toList();
     return new CollectorPauses(() -> {
       long millis = 0;
       for (GarbageCollectorMXBean collector : collectors) {
