@@ -46,7 +46,7 @@ record Sizing(long memoryMib, int cores, int servers, int serversOnTheseCores) {
       flags.add("-XX:ActiveProcessorCount=" + visible);
     }
     if (serversOnTheseCores > cores) {
-      flags.addAll(List.of("-XX:-UseZGC", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+      flags.addAll(List.of("-XX:-UseG1GC", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     }
     if (!own.isBlank()) {
       flags.add(own);

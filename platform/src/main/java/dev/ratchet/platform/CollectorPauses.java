@@ -30,10 +30,7 @@ public final class CollectorPauses {
 
   /** It loads the management classes, so a start should not wait for it. */
   public static CollectorPauses ofThisProcess() {
-    List<GarbageCollectorMXBean> collectors =
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .filter(collector -> !collector.getName().endsWith("Cycles"))
-            .toList();
+    List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
     return new CollectorPauses(() -> {
       long millis = 0;
       for (GarbageCollectorMXBean collector : collectors) {

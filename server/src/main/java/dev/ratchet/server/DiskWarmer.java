@@ -163,10 +163,7 @@ final class DiskWarmer {
   private long roomBytes() throws IOException {
     long limit =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    long ours =
-        bytes("/proc/meminfo", "MemAvailable:")
-            + bytes("/proc/self/status", "RssAnon:")
-            + bytes("/proc/self/status", "RssShmem:");
+    long ours = bytes("/proc/meminfo", "MemAvailable:") + bytes("/proc/self/status", "RssAnon:");
     return Math.min(limit, ours)
         - Runtime.getRuntime().maxMemory()
         - server.config().bytes(Setting.CACHE_SIZE);
