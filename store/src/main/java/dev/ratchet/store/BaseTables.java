@@ -397,7 +397,19 @@ public final class BaseTables implements AutoCloseable {
     });
   }
 
+  /**
+   * Makes all that was written before the call durable. RocksDB's atomic flush is only sure to wait
+   * for the oldest flush that is under way, which may be another thread's. So it is repeated for
+   * each that can still lie before this one.
+   */
   public void flush() {
+    awaitAFlush();
+    for (long left = unflushedBuffers(); left > 0 && unflushedBuffers() > 0; left--) {
+      awaitAFlush();
+    }
+  }
+
+  private void awaitAFlush() {
     call(() -> {
       try (FlushOptions options =
           new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
@@ -405,6 +417,15 @@ public final class BaseTables implements AutoCloseable {
         return true;
       }
     });
+  }
+
+  private long unflushedBuffers() {
+    return Arrays.stream(Family.values()).mapToLong(this::unflushedBuffers).sum();
+  }
+
+  /** The write buffers that take no more writes, and are not in files yet. */
+  long unflushedBuffers(Family family) {
+    return property(family, "rocksdb.num-immutable-mem-table");
   }
 
   /** Flushes, and links the files into a new directory. */
