@@ -375,7 +375,7 @@ public final class Directory implements AutoCloseable {
     metrics.put("applied_usn", appliedUsn());
     metrics.put("durable_usn", durableUsn());
     metrics.put("entries_estimate", size());
-    metrics.put("untidied_changes", Math.max(0, appliedUsn() - published.layers().baseUsn()));
+    metrics.put("untidied_changes", upkeep.unfoldedChanges());
     metrics.put("tombstones_purged_total", published.purgedTombstones());
     metrics.put("cache_hits_total", published.store().cacheLookups(true));
     metrics.put("cache_misses_total", published.store().cacheLookups(false));

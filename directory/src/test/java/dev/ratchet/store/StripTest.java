@@ -51,7 +51,7 @@ class StripTest {
         assertThat(Strip.of(first, first).isWorthwhileFor(first)).as("by its own copy").isFalse();
         Strip strip = new Strip(held.layers().subList(1, 2));
         assertThat(strip.isWorthwhileFor(held.layers().subList(0, 1))).isTrue();
-        stack.merge(held.layers().subList(0, 1), Long.MAX_VALUE, strip);
+        stack.merge(held.layers().subList(0, 1), Long.MAX_VALUE, strip, () -> {});
       }
 
       try (HeldLayers held = stack.hold(all -> all)) {

@@ -54,9 +54,7 @@ public final class ThreadPriorities {
     /** Only nice, because a client, a write or a server may be waiting for it. */
     BULK(
         "store-index",
-        "store-strip",
         "store-survey",
-        "store-merge-old",
         "journal-chores",
         "history",
         "admin",

@@ -95,13 +95,19 @@ public final class Database implements AutoCloseable {
 
   /** Several times quicker than {@link #get} for each name. */
   public List<byte[]> names(List<byte[]> keys) {
+    return above(levels -> namesIn(keys, levels));
+  }
 
-    return above(levels -> {
-      List<byte[]> below = base.getAll(Family.NAMES, keys);
-      return IntStream.range(0, keys.size())
-          .mapToObj(i -> levels.get(Family.NAMES, keys.get(i), below.get(i)))
-          .toList();
-    });
+  /** The same from the base and only some of the store's layers, which the caller holds. */
+  public List<byte[]> names(List<byte[]> keys, Levels held) {
+    return above(_ -> namesIn(keys, held));
+  }
+
+  private List<byte[]> namesIn(List<byte[]> keys, Levels levels) {
+    List<byte[]> below = base.getAll(Family.NAMES, keys);
+    return IntStream.range(0, keys.size())
+        .mapToObj(i -> levels.get(Family.NAMES, keys.get(i), below.get(i)))
+        .toList();
   }
 
   /** Visits the keys in [from, to). */

@@ -1,8 +1,15 @@
 package dev.ratchet.store;
 
+import java.util.function.Predicate;
+
 /** Keys in ascending order. It starts before the first. */
 interface KeyScan extends KeyValue {
   boolean next();
+
+  /** Of a row, before its value is read. False only if it has no attribute with such a name. */
+  default boolean mayHave(Predicate<byte[]> attribute) {
+    return true;
+  }
 
   static KeyScan ofPostings(byte[] term, long[] sortedIds) {
     return new KeyScan() {

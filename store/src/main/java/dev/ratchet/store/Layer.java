@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,14 +21,21 @@ import org.jspecify.annotations.Nullable;
 public final class Layer implements Level {
   /** The open files, and the latest time in any row. */
   private record Open(
-      LayerFile shared, @Nullable LayerFile dates, Set<String> sections, long latestSeconds) {}
+      LayerFile shared, @Nullable LayerFile dates, Set<String> sections, long latestSeconds) {
+    void close() {
+      shared.close();
+      if (dates != null) {
+        dates.close();
+      }
+    }
+  }
 
   volatile LayerList.Item item;
   volatile boolean folding;
 
   private final LayerFolder folder;
   private final AtomicInteger users = new AtomicInteger(1);
-  private volatile @Nullable Open open;
+  private final AtomicReference<@Nullable Open> open = new AtomicReference<>();
   private volatile long @Nullable [] parents;
 
   Layer(LayerFolder folder, LayerList.Item item) {
@@ -35,23 +44,25 @@ public final class Layer implements Level {
   }
 
   private Open open() {
-    return open instanceof Open files ? files : openFiles();
+    return open.get() instanceof Open files ? files : openFiles();
   }
 
-  private synchronized Open openFiles() {
-    Open files = open;
-    if (files == null) {
-      LayerFile shared = folder.open(item.shared());
-      try {
-        LayerFile dates =
-            item.dates() instanceof LayerList.Part part && !isFolded() ? folder.open(part) : null;
-        long latestSeconds = new ByteReader((dates == null ? shared : dates).head()).varLong();
-        files = new Open(shared, dates, Set.copyOf(shared.sections()), latestSeconds);
-      } catch (RuntimeException e) {
-        shared.close();
-        throw e;
-      }
-      open = files;
+  /** It takes no lock, since a request must not wait for a thread that runs in spare time. */
+  private Open openFiles() {
+    LayerFile shared = folder.open(item.shared());
+    Open files;
+    try {
+      LayerFile dates =
+          item.dates() instanceof LayerList.Part part && !isFolded() ? folder.open(part) : null;
+      long latestSeconds = new ByteReader((dates == null ? shared : dates).head()).varLong();
+      files = new Open(shared, dates, Set.copyOf(shared.sections()), latestSeconds);
+    } catch (RuntimeException e) {
+      shared.close();
+      throw e;
+    }
+    if (open.compareAndExchange(null, files) instanceof Open first) {
+      files.close();
+      return first;
     }
     return files;
   }
@@ -75,12 +86,9 @@ public final class Layer implements Level {
     }
   }
 
-  synchronized void closeFiles() {
-    if (open instanceof Open files) {
-      files.shared.close();
-      if (files.dates != null) {
-        files.dates.close();
-      }
+  void closeFiles() {
+    if (open.get() instanceof Open files) {
+      files.close();
     }
   }
 
@@ -226,6 +234,11 @@ public final class Layer implements Level {
       @Override
       public byte[] key() {
         return Keys.number(rows.id());
+      }
+
+      @Override
+      public boolean mayHave(Predicate<byte[]> attribute) {
+        return rows.mayHave(attribute);
       }
 
       @Override

@@ -47,24 +47,27 @@ public final class LayerFolder {
 
   /** Seals levels as a layer with all their keys. */
   Layer write(List<MergeSource> levels, LayerHead head, LayerList.Place place) {
-    return base.call(() ->
-        new Layer(this, new LayerMerge(levels, -1, Strip.NONE, base).write(head, place, false)));
+    return base.call(() -> new Layer(this, new LayerMerge(levels, base).write(head, place, false)));
   }
 
   /** The same for a layer whose rows all get the USN and time of its place. */
   Layer writeUndated(List<MergeSource> levels) {
     return base.call(() ->
         new Layer(
-            this,
-            new LayerMerge(levels, -1, Strip.NONE, base)
-                .write(LayerHead.EMPTY, LayerList.Place.NONE, true)));
+            this, new LayerMerge(levels, base).write(LayerHead.EMPTY, LayerList.Place.NONE, true)));
   }
 
-  Layer merge(List<Layer> run, long commonUsn, Strip strip, LayerHead head, LayerList.Place place) {
+  Layer merge(
+      List<Layer> run,
+      long commonUsn,
+      Strip strip,
+      LayerHead head,
+      LayerList.Place place,
+      Runnable rest) {
     return base.call(() ->
         new Layer(
             this,
-            new LayerMerge(run, commonUsn, strip, base)
+            new LayerMerge(run, commonUsn, strip, base, rest)
                 .write(head, place, run.getFirst().isFolded())));
   }
 

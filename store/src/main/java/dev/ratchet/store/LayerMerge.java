@@ -23,11 +23,16 @@ import org.jspecify.annotations.Nullable;
  * stale keys, so a merge takes away nothing that a search in progress may need.
  */
 final class LayerMerge {
+  /** Rows and keys between two rests. */
+  private static final int SPELL = 2048;
+
   private final List<? extends MergeSource> levels;
   private final BaseTables base;
   private final String name = LayerFolder.newName();
   private final long commonUsn;
   private final Strip strip;
+  private final Runnable rest;
+  private int steps;
   private long[] gone = {};
 
   /** Those of the gone entries that only a newer layer deletes. A receiver may skip that one. */
@@ -36,8 +41,19 @@ final class LayerMerge {
   private long latestWrite;
   private long latestArrival;
 
+  /** It keeps every key, and does not rest. */
+  LayerMerge(List<? extends MergeSource> levels, BaseTables base) {
+    this(levels, -1, Strip.NONE, base, () -> {});
+  }
+
   /** The entries whose last change is a delete up to {@code commonUsn} lose their keys. */
-  LayerMerge(List<? extends MergeSource> levels, long commonUsn, Strip strip, BaseTables base) {
+  LayerMerge(
+      List<? extends MergeSource> levels,
+      long commonUsn,
+      Strip strip,
+      BaseTables base,
+      Runnable rest) {
+    this.rest = rest;
     this.strip = strip;
     this.commonUsn = commonUsn;
     this.levels = levels;
@@ -73,12 +89,19 @@ final class LayerMerge {
     return new LayerList.Part(file.getFileName().toString(), Files.size(file), crc);
   }
 
+  private void step() {
+    base.requireOpen();
+    if (++steps % SPELL == 0) {
+      rest.run();
+    }
+  }
+
   private void writeRows(LayerWriter shared, @Nullable LayerWriter dates) {
     Ids deleted = new Ids();
     Ids deletedLater = new Ids();
     Strip.LaterStates states = strip.laterStates();
     for (KeyScan rows = Levels.rows(levels, 0); rows.next(); ) {
-      base.requireOpen();
+      step();
       long id = Keys.lastNumber(rows.key());
       byte[] whole = StateCodec.fold(rows.value());
       byte[] later = states.of(id);
@@ -118,7 +141,7 @@ final class LayerMerge {
       scans.add(KeyScan.ofPostings(Sections.withoutNumber(EntryEvent.KEYLESS.term()), keyless));
     }
     for (KeyScan keys = MergedScan.of(family, scans); keys.next(); ) {
-      base.requireOpen();
+      step();
       byte[] key = keys.key();
       byte[] value = keys.value();
       if (Sections.isDerived(section, key)) {

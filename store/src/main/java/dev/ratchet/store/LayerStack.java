@@ -309,8 +309,13 @@ public final class LayerStack {
     return new HeldLayers(picked);
   }
 
-  /** Replaces neighbours with one layer. A fold must take all of them or none. */
-  public void merge(List<Layer> run, long commonUsn, Strip strip) {
+  /**
+   * Replaces neighbours with one layer, and returns its bytes. A fold must take all of them or
+   * none.
+   *
+   * @param rest runs after every few milliseconds of work, with no lock held
+   */
+  public long merge(List<Layer> run, long commonUsn, Strip strip, Runnable rest) {
     LayerHead.Builder head = new LayerHead.Builder();
     run.forEach(layer -> head.add(layer.head()));
     Layer first = run.getFirst();
@@ -320,7 +325,9 @@ public final class LayerStack {
             run.getLast().lastUsn(),
             first.firstSeconds(),
             run.getLast().lastSeconds());
-    replace(run, List.of(folder.merge(run, commonUsn, strip, head.build(), place)));
+    Layer merged = folder.merge(run, commonUsn, strip, head.build(), place, rest);
+    replace(run, List.of(merged));
+    return merged.bytes();
   }
 
   /**

@@ -1,5 +1,8 @@
 package dev.ratchet.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.state.StateCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -36,7 +39,35 @@ public final class Levels {
   }
 
   public Levels only(Layer layer) {
-    return new Levels(List.of(layer), layout);
+    return only(List.of(layer));
+  }
+
+  public Levels only(List<Layer> layers) {
+    return new Levels(layers, layout);
+  }
+
+  public Levels without(List<Layer> layers) {
+    return new Levels(all.stream().filter(level -> !layers.contains(level)).toList(), layout);
+  }
+
+  /** Gives each by itself. */
+  public void forEach(Consumer<Levels> action) {
+    all.forEach(level -> action.accept(new Levels(List.of(level), layout)));
+  }
+
+  private Stream<Layer> layers() {
+    return all.stream().filter(Layer.class::isInstance).map(Layer.class::cast);
+  }
+
+  public long layerBytes() {
+    return layers().mapToLong(Layer::bytes).sum();
+  }
+
+  /** These stay readable when the store has merged or folded them. */
+  public HeldLayers holdLargerThan(long bytes) {
+    List<Layer> large = layers().filter(layer -> layer.bytes() > bytes).toList();
+    large.forEach(Layer::retain);
+    return new HeldLayers(large);
   }
 
   /** Those with a row among so many IDs from one on. Finding out reads no row. */
@@ -53,14 +84,7 @@ public final class Levels {
 
   /** The largest layer, if there is any, as a sample of all. */
   public Levels largest() {
-    return new Levels(
-        all.stream()
-            .filter(Layer.class::isInstance)
-            .map(Layer.class::cast)
-            .max(Comparator.comparingLong(Layer::bytes))
-            .stream()
-            .toList(),
-        layout);
+    return only(layers().max(Comparator.comparingLong(Layer::bytes)).stream().toList());
   }
 
   /** Those that the fold under way, if any, leaves above the base. */
@@ -264,6 +288,29 @@ public final class Levels {
             break;
           }
         }
+      }
+    }
+    return found.sorted();
+  }
+
+  /** Those of the ascending IDs whose row in any level has an attribute with such a name. */
+  public long[] having(long[] ids, Predicate<String> attribute) {
+    Predicate<byte[]> spelt = name -> attribute.test(new String(name, UTF_8));
+    Ids found = new Ids();
+    for (Level level : all) {
+      RowFinder finder = new RowFinder(level);
+      for (int i = 0; i < ids.length; ) {
+        if (!finder.moveTo(ids[i])) {
+          int next = Arrays.binarySearch(ids, i, ids.length, finder.at());
+          i = next < 0 ? ~next : next;
+          continue;
+        }
+        if (finder.row().mayHave(spelt)
+            && StateCodec.decode(finder.row().value()).attributes().stream()
+                .anyMatch(held -> attribute.test(held.name()))) {
+          found.add(ids[i]);
+        }
+        i++;
       }
     }
     return found.sorted();

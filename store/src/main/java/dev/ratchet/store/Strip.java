@@ -25,9 +25,6 @@ public final class Strip {
   /** Writing a layer again is worth it for one byte in so many. */
   private static final int BYTES_A_SAVED_BYTE = 32;
 
-  /** A seek costs about as much as so many steps. */
-  private static final int STEPS_A_SEEK = 64;
-
   private final List<Layer> newer;
 
   Strip(List<Layer> newer) {
@@ -88,29 +85,10 @@ public final class Strip {
     return id -> {
       byte[] later = Database.NONE;
       for (RowFinder finder : finders) {
-        later = finder.moveTo(id) ? StateCodec.fold(later, finder.rows.value()) : later;
+        later = finder.moveTo(id) ? StateCodec.fold(later, finder.row().value()) : later;
       }
       return later;
     };
-  }
-
-  private static final class RowFinder {
-    private final Layer layer;
-    private KeyScan rows;
-    private long at = -1;
-
-    RowFinder(Layer layer) {
-      this.layer = layer;
-      rows = layer.rows(0);
-    }
-
-    boolean moveTo(long id) {
-      for (int steps = 0; at < id; steps++) {
-        rows = steps == STEPS_A_SEEK ? layer.rows(id) : rows;
-        at = rows.next() ? Keys.lastNumber(rows.key()) : Long.MAX_VALUE;
-      }
-      return at == id;
-    }
   }
 
   long[] undeletedLater() {

@@ -1,6 +1,7 @@
 package dev.ratchet.write;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.DeletedNumbers;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.published.PublishedState;
@@ -9,7 +10,9 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.state.EntryState;
 import dev.ratchet.state.StateCodec;
 import dev.ratchet.store.Database;
+import dev.ratchet.store.EntryEvent;
 import dev.ratchet.store.Family;
+import dev.ratchet.store.Ids;
 import dev.ratchet.store.KeyValueBatch;
 import dev.ratchet.store.Keys;
 import dev.ratchet.store.Levels;
@@ -46,11 +49,19 @@ final class HeldNumbers {
     return isIndexed(type, value, key) || DeletedNumbers.isNoted(database, key);
   }
 
+  /** An index that is being built again keeps the keys that it had, also of deleted entries. */
   private boolean isIndexed(AttributeType type, byte[] value, byte[] key) {
-    if (!(published.catalog().ready(type, false) instanceof Index index)) {
-      return directory.holding(type, value, 1).length > 0;
+    Catalog catalog = published.catalog();
+    for (Index index : catalog.indexes(type)) {
+      if (!index.grams() && !index.listsSeveral() && lists(index, type.prepare(value), key)) {
+        return true;
+      }
     }
-    for (long id : published.store().term(Keys.term(index.number(), type.prepare(value)))) {
+    return catalog.ready(type, false) == null && directory.holding(type, value, 1).length > 0;
+  }
+
+  private boolean lists(Index index, byte[] prepared, byte[] key) {
+    for (long id : published.store().term(Keys.term(index.number(), prepared))) {
       for (byte[] held : DeletedNumbers.keysOf(stateOf(id), published.schema())) {
         if (Arrays.equals(held, key)) {
           return true;
@@ -86,7 +97,7 @@ final class HeldNumbers {
       return;
     }
     KeyValueBatch batch = new KeyValueBatch();
-    for (long id : Tombstones.since(published, notedUsn == 0 ? 0 : notedUsn + 1)) {
+    for (long id : toNote(notedUsn == 0 ? 0 : notedUsn + 1)) {
       DeletedNumbers.note(stateOf(id), published.schema(), batch);
       if (batch.size() >= SLICE_KEYS) {
         published.write(batch);
@@ -98,6 +109,24 @@ final class HeldNumbers {
     progress.put(Family.META, Keys.Meta.NUMBERS_NOTED.key(), Keys.number(usn));
     published.asWriter(() -> published.layers().saveWithNextSeal(progress));
     notedUsn = usn;
+  }
+
+  /**
+   * A number in the base stays in the index until the fold that notes it. So of the millions that a
+   * mount may delete, only those are looked up whose rows in the levels have a number.
+   */
+  long[] toNote(long fromUsn) {
+    long[] above =
+        database.above(levels ->
+            new Ids()
+                .addAll(levels.having(Tombstones.inLevels(levels, fromUsn), this::isNumber))
+                .addAll(levels.since(fromUsn).entries(EntryEvent.UNTIDIED))
+                .toArray());
+    return new Ids().addAll(above).addAll(Tombstones.inBase(published, fromUsn)).sorted();
+  }
+
+  private boolean isNumber(String attribute) {
+    return DeletedNumbers.isNumber(published.schema().attr(attribute).type());
   }
 
   private EntryState stateOf(long id) {

@@ -110,6 +110,40 @@ class NumbersTest {
     assertThat(numberOfNewGroup("a")).isEqualTo(FIRST + 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"in the base", "in a layer", "in a row too large for a shape"})
+  void soDoesOneWhoseLayersAreMerged(String place) {
+    server.save(
+        group("leaver")
+            + "|gidNumber: "
+            + (FIRST + 1)
+            + (place.contains("large") ? "|description: " + "x".repeat(200_000) : ""));
+    if (place.equals("in the base")) {
+      server.directory.tidy();
+    }
+    server.save(WritableStore.delete("cn=leaver,o=h"));
+    for (int i = 0; i < 8; i++) {
+      server.save("dn: cn=pump" + i + ",o=h|objectClass: device");
+      server.directory.flush();
+    }
+    server.directory.upkeep().mergeLayers();
+
+    HeldNumbers held = server.writer.numbers().held;
+    held.catchUp().join();
+    assertThat(held.contains(Types.GID_NUMBER, Numbers.text(FIRST + 1))).isTrue();
+  }
+
+  @Test
+  void deletedEntriesWithoutANumberAreNotLookedUp() {
+    server.save(group("leaver"), "dn: cn=pump,o=h|objectClass: device");
+    long leaver = server.entry("cn=leaver,o=h").id();
+    server.directory.flush();
+    server.save(WritableStore.delete("cn=leaver,o=h"), WritableStore.delete("cn=pump,o=h"));
+    server.directory.flush();
+
+    assertThat(server.writer.numbers().held.toNote(0)).containsExactly(leaver);
+  }
+
   @Test
   void soDoesOneThatCameInAMount() throws Exception {
     try (WritableStore other = new WritableStore(folder, 2, server)) {

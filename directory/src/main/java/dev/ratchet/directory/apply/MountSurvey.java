@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
 
 /**
  * Finds the name conflicts, orphans and cycles that layers would bring to this store. It trusts no
@@ -69,7 +70,7 @@ final class MountSurvey implements AutoCloseable {
   private final Database present;
   private final boolean replayed;
   private final boolean loadsDirectories;
-  private final SeenNames seen;
+  private final CompletableFuture<SeenNames> seen;
   private final long purgesAtStart;
   private final Set<Long> purged = ConcurrentHashMap.newKeySet();
   private final Set<Long> checkedParents = ConcurrentHashMap.newKeySet();
@@ -89,7 +90,7 @@ final class MountSurvey implements AutoCloseable {
     this.replayed = replayed;
     loadsDirectories = bytes >= LEAST_LOADED_BYTES && bytes <= Runtime.getRuntime().maxMemory();
     present = published.store().database();
-    seen = new SeenNames(bytes);
+    seen = CompletableFuture.supplyAsync(() -> SeenNames.in(present, bytes), SCANNERS);
     purgesAtStart = published.purgedTombstones();
   }
 
@@ -97,7 +98,7 @@ final class MountSurvey implements AutoCloseable {
     layers.add(layer);
     added = List.copyOf(layers);
     Levels one = incoming().only(layer);
-    scans.add(CompletableFuture.runAsync(() -> checkNamesIn(one), SCANNERS));
+    scans.add(seen.thenAcceptAsync(names -> checkNamesIn(one, names), SCANNERS));
     scans.add(CompletableFuture.runAsync(() -> checkEventsIn(one), SCANNERS));
     if (loadsDirectories) {
       scans.add(CompletableFuture.runAsync(layer::loadDirectories, SCANNERS));
@@ -164,18 +165,16 @@ final class MountSurvey implements AutoCloseable {
     return purged;
   }
 
-  private void checkNamesIn(Levels layer) {
+  private void checkNamesIn(Levels layer, SeenNames names) {
     Queue<CompletableFuture<Void>> reads = new ArrayDeque<>();
     List<Claims> claims = new ArrayList<>();
     try {
-      layer.scan(
-          Family.NAMES,
-          Keys.number(0),
-          Keys.number(Long.MAX_VALUE),
+      SeenNames.scan(
+          layer,
           at -> {
             if (claims.size() == NAMES_A_READ) {
               List<Claims> some = List.copyOf(claims);
-              reads.add(CompletableFuture.runAsync(() -> checkNamesOfLayer(some), READERS));
+              reads.add(CompletableFuture.runAsync(() -> checkNamesOfLayer(some, names), READERS));
               claims.clear();
             }
             if (reads.size() > MAX_READS_AHEAD) {
@@ -183,7 +182,7 @@ final class MountSurvey implements AutoCloseable {
             }
             return claims.add(new Claims(at.key(), Ids.decode(at.value()))) && !closed;
           });
-      checkNamesOfLayer(claims);
+      checkNamesOfLayer(claims, names);
       reads.forEach(PublishedState::await);
     } finally {
       awaitEnd(reads);
@@ -191,12 +190,12 @@ final class MountSurvey implements AutoCloseable {
   }
 
   /** Nearly all names are in one layer only, and need no look into the others. */
-  private void checkNamesOfLayer(List<Claims> claims) {
+  private void checkNamesOfLayer(List<Claims> claims, SeenNames names) {
     List<Claims> first = new ArrayList<>(claims.size());
     List<Claims> again = new ArrayList<>(0);
-    claims.forEach(each -> (seen.add(each.name) ? first : again).add(each));
-    findRivals(first, present);
-    findRivals(again, coming());
+    claims.forEach(each -> (names.add(each.name) ? first : again).add(each));
+    findRivals(first, names::claimsToNew);
+    findRivals(again, coming()::names);
     checkParents(claims);
   }
 
@@ -204,7 +203,7 @@ final class MountSurvey implements AutoCloseable {
   void check(List<byte[]> names, long[] departures) {
     checkedParents.clear();
     List<Claims> claims = names.stream().map(name -> new Claims(name, new long[0])).toList();
-    findRivals(claims, coming());
+    findRivals(claims, coming()::names);
     checkParents(claims);
     checkDepartures(departures);
   }
@@ -224,6 +223,9 @@ final class MountSurvey implements AutoCloseable {
       last = parent;
     }
     long[] parents = unchecked.sorted();
+    if (parents.length == 0) {
+      return;
+    }
     Arrays.stream(parents).filter(parent -> !lives(parent)).forEach(suspects::add);
     Arrays.stream(leavingAmong(parents)).forEach(suspects::add);
     Arrays.stream(incoming().among(parents, EntryEvent.BORN)).forEach(newParents::add);
@@ -237,9 +239,9 @@ final class MountSurvey implements AutoCloseable {
     return incoming().among(ids, EntryEvent.DELETED, EntryEvent.RENAMED);
   }
 
-  private void findRivals(List<Claims> known, Database others) {
+  private void findRivals(List<Claims> known, UnaryOperator<List<byte[]>> others) {
     List<byte[]> names = known.stream().map(Claims::name).toList();
-    List<byte[]> claims = others.names(names);
+    List<byte[]> claims = others.apply(names);
     for (int i = 0; i < names.size(); i++) {
       long[] own = known.get(i).ids;
       long[] claimants = new Ids().read(new ByteReader(claims.get(i))).addAll(own).sorted();
@@ -268,8 +270,12 @@ final class MountSurvey implements AutoCloseable {
   /** Returns once nothing reads the layers. */
   @Override
   public void close() {
+    boolean wasOpen = !closed;
     closed = true;
     awaitEnd(scans);
+    if (wasOpen) {
+      awaitEnd(List.of(seen.thenAccept(SeenNames::close)));
+    }
   }
 
   private static void awaitEnd(Collection<CompletableFuture<Void>> tasks) {

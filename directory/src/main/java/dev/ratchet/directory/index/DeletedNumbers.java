@@ -36,11 +36,15 @@ public final class DeletedNumbers {
     List<byte[]> keys = new ArrayList<>(2);
     for (AttributeState attribute : state.indexedAttributes()) {
       AttributeType type = schema.attr(attribute.name()).type();
-      if (type.equals(Types.UID_NUMBER) || type.equals(Types.GID_NUMBER)) {
+      if (isNumber(type)) {
         attribute.values().forEach(value -> keys.add(key(type, value)));
       }
     }
     return keys;
+  }
+
+  public static boolean isNumber(AttributeType type) {
+    return type.equals(Types.UID_NUMBER) || type.equals(Types.GID_NUMBER);
   }
 
   public static byte[] key(AttributeType type, byte[] value) {

@@ -18,9 +18,13 @@ public final class Tombstones {
    * others. The levels are read first, since a fold moves entries from them to the index.
    */
   public static long[] since(PublishedState published, long journalUsn) {
+    long[] above = published.store().database().above(levels -> inLevels(levels, journalUsn));
+    return new Ids().addAll(above).addAll(inBase(published, journalUsn)).sorted();
+  }
+
+  /** Those of the candidates that have been folded, in order. */
+  public static long[] inBase(PublishedState published, long journalUsn) {
     Ids ids = new Ids();
-    ids.addAll(
-        published.store().database().above(levels -> since(levels.since(journalUsn), journalUsn)));
     // The minutes are kept for good, and a list of all tombstones needs none of them.
     long arrivedSeconds = journalUsn == 0 ? 0 : published.minutes().earliestSeconds(journalUsn);
     published
@@ -33,14 +37,16 @@ public final class Tombstones {
     return ids.sorted();
   }
 
-  private static long[] since(Levels levels, long usn) {
+  /** The other candidates, in order. */
+  public static long[] inLevels(Levels all, long journalUsn) {
+    Levels levels = all.since(journalUsn);
     Ids changed = new Ids();
-    return levels.changedSince(usn, 0, changed, FEW_CHANGES)
-        ? changed.toArray()
+    return levels.changedSince(journalUsn, 0, changed, FEW_CHANGES)
+        ? changed.sorted()
         : new Ids()
             .addAll(levels.entries(EntryEvent.DELETED))
             .addAll(levels.entries(EntryEvent.UNDELETED))
             .addAll(levels.entries(EntryEvent.UNTIDIED))
-            .toArray();
+            .sorted();
   }
 }

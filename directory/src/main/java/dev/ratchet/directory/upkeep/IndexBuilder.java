@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Builds new indexes while the server serves. Changes write an index from the moment it is listed,
@@ -50,15 +51,22 @@ final class IndexBuilder {
     if (!layersHave(catalog, unbuilt)) {
       return;
     }
-    for (long from = 0; from >= 0; pace.rest()) {
-      from = slice(catalog, from);
-    }
+    // That thread has a low priority, so it only reads.
+    PublishedState.await(
+        CompletableFuture.runAsync(
+            () -> scan(catalog, pace), Thread.ofPlatform().name("store-index").daemon()::start));
     published.asWriter(() -> published.publish(published.catalog().withReady(unbuilt::contains)));
     System.getLogger("dev.ratchet.directory")
         .log(
             System.Logger.Level.INFO,
             "Built the index of {0}",
             String.join(", ", unbuilt.stream().map(Index::attribute).distinct().toList()));
+  }
+
+  private void scan(Catalog catalog, Pace pace) {
+    for (long from = 0; from >= 0; pace.rest()) {
+      from = slice(catalog, from);
+    }
   }
 
   /** A layer that was sealed before an index was listed has to be folded first. */

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 
@@ -49,6 +50,8 @@ final class LayerUpkeep {
   /** Held by whoever rewrites records of the base. */
   private final Object folding = new Object();
 
+  private volatile long foldingUsn;
+
   LayerUpkeep(PublishedState published, StoreSettings settings) {
     this.published = published;
     this.settings = settings;
@@ -57,7 +60,7 @@ final class LayerUpkeep {
   }
 
   /** Merges the newest run that is due and has a wanted size. Returns its bytes, or 0. */
-  long merge(LongPredicate wantedBytes) {
+  long merge(LongPredicate wantedBytes, Runnable rest) {
     long room = roomToRewrite();
     HeldLayers run =
         claim(all ->
@@ -66,18 +69,20 @@ final class LayerUpkeep {
                 .findFirst()
                 .map(due -> all.subList(due.from(), due.to()))
                 .orElse(List.of()));
-    work(run, this::rewrite);
+    work(run, layers -> rewrite(layers, rest));
     return run.layers().stream().mapToLong(Layer::bytes).sum();
   }
 
   /**
-   * Strips each layer of at least that size for which it is worthwhile, the newest first. Returns
-   * false if merges kept it from any.
+   * Strips each layer of at least that size for which it is worthwhile. The oldest gain the most,
+   * and come first. Returns false if merges kept it from any.
+   *
+   * @param gainedLittle hears how many nanoseconds a layer took that lost under an eighth
    */
-  boolean strip(long leastBytes, Runnable afterEach) {
+  boolean strip(long leastBytes, Runnable rest, LongConsumer gainedLittle) {
     boolean complete = true;
     List<Layer> large;
-    try (HeldLayers held = stack.hold(List::reversed)) {
+    try (HeldLayers held = stack.hold(all -> all)) {
       large =
           held.layers().stream()
               .filter(layer -> layer.bytes() >= leastBytes && layer.bytes() <= roomToRewrite())
@@ -90,8 +95,12 @@ final class LayerUpkeep {
                   ? List.of(layer)
                   : List.of());
       complete &= stack.depth() <= MANY_LAYERS && !claimed.layers().isEmpty();
-      work(claimed, this::rewrite);
-      afterEach.run();
+      long began = System.nanoTime();
+      long[] left = {layer.bytes()};
+      work(claimed, run -> left[0] = rewrite(run, rest));
+      if (layer.bytes() - left[0] < layer.bytes() / 8) {
+        gainedLittle.accept(System.nanoTime() - began);
+      }
     }
     return complete;
   }
@@ -101,9 +110,11 @@ final class LayerUpkeep {
     return stack.folder().freeBytes() / 4;
   }
 
-  private void rewrite(List<Layer> run) {
+  /** Returns the bytes that are left of the run. */
+  private long rewrite(List<Layer> run, Runnable rest) {
     long commonUsn = published.commonUsn.getAsLong();
     long runEnd = run.getLast().lastUsn();
+    long[] bytes = {run.getFirst().bytes()};
     try (HeldLayers newer =
         stack.hold(all ->
             all.stream()
@@ -114,12 +125,13 @@ final class LayerUpkeep {
           () -> {
             Strip strip = Strip.of(run, newer.layers());
             if (stack.depth() <= MANY_LAYERS && strip.isWorthwhileFor(run)) {
-              stack.merge(run, commonUsn, strip);
+              bytes[0] = stack.merge(run, commonUsn, strip, rest);
             } else if (run.size() > 1) {
-              stack.merge(run, commonUsn, Strip.NONE);
+              bytes[0] = stack.merge(run, commonUsn, Strip.NONE, rest);
             }
           });
     }
+    return bytes[0];
   }
 
   private Tiers.Size sizeOf(Layer layer) {
@@ -144,16 +156,29 @@ final class LayerUpkeep {
               settings.portionBytes() / PORTION_BYTES_A_POLLED_ENTRY);
       try (HeldLayers held = beginFold()) {
         if (!held.layers().isEmpty()) {
+          long afterUsn = held.layers().getFirst().afterUsn();
+          Fold.Rest counting =
+              (bytes, changes) -> {
+                foldingUsn = afterUsn + changes;
+                rest.after(bytes, changes);
+              };
           suspecting(
-              held.layers(), () -> new Fold(published, writer, held.layers()).run(maxPolled, rest));
+              held.layers(),
+              () -> new Fold(published, writer, held.layers()).run(maxPolled, counting));
           Janitor janitor = new Janitor(published);
           janitor.pruneAnomalies();
           janitor.write(writer.staleValues::save);
         }
       } finally {
+        foldingUsn = 0;
         stack.endFold();
       }
     }
+  }
+
+  /** A fold goes by entries, and not in the changes' order, so during one this is an estimate. */
+  long foldedUsn() {
+    return Math.max(foldingUsn, stack.baseUsn());
   }
 
   private synchronized HeldLayers beginFold() {

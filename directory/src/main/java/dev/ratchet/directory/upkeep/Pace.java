@@ -21,10 +21,10 @@ public final class Pace {
   /**
    * For a share that is chosen anew at each rest. Work and rest take {@code leastNanos} or more.
    */
-  void rest(int timesWork, long leastNanos) {
+  void rest(double timesWork, long leastNanos) {
     long workNanos = System.nanoTime() - startNanos;
     LockSupport.parkNanos(
-        Math.max(Math.min(workNanos, MAX_WORK_NANOS) * timesWork, leastNanos - workNanos));
+        Math.max((long) (Math.min(workNanos, MAX_WORK_NANOS) * timesWork), leastNanos - workNanos));
     skipRest();
   }
 

@@ -37,15 +37,19 @@ public final class Upkeep implements AutoCloseable {
   /** Before it serves, a store spends its cores on merging only above so many layers. */
   private static final int MAX_LAYERS_IN_CATCH_UP = 48;
 
+  /** Merges up to this size keep the layers few, and never rest. */
+  private static final long NEW_BYTES = 2 * Tiers.SMALL_BYTES;
+
   private static final Duration STRIP_INTERVAL = Duration.ofSeconds(30);
 
-  /** Outside a lull, stripping by itself takes a tenth of a core. */
+  /** Outside a lull, strips that gain little take a tenth of a core. */
   private static final int RESTS_A_STRIP = 9;
 
   private final PublishedState published;
   private final LayerUpkeep layers;
   private final IndexBuilder builder;
   private final Compacting compacting;
+  private final SpareTime spare = new SpareTime();
   private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicBoolean serving = new AtomicBoolean();
   private final long cacheBytes;
@@ -73,8 +77,8 @@ public final class Upkeep implements AutoCloseable {
     // A server may need that room before it can serve.
     repeat("store-drop", REVIEW_INTERVAL, layers::dropOldLayers);
     // A large merge takes minutes, and must not let the small layers pile up.
-    repeat("store-merge-new", TICK, () -> mergeIfDue(bytes -> bytes <= 2 * Tiers.SMALL_BYTES));
-    repeat("store-merge-old", TICK, () -> mergeIfDue(bytes -> bytes > 2 * Tiers.SMALL_BYTES));
+    repeat("store-merge-new", TICK, () -> mergeIfDue(bytes -> bytes <= NEW_BYTES, () -> {}));
+    repeat("store-merge-old", TICK, () -> mergeIfDue(bytes -> bytes > NEW_BYTES, inSpareTime()));
   }
 
   /** Starts the work that a catch-up should not have to share its cores with. */
@@ -85,7 +89,7 @@ public final class Upkeep implements AutoCloseable {
       repeat("store-fold", TICK, this::foldIfDue);
       repeat("store-strip", STRIP_INTERVAL, this::stripIfChanged);
 
-      repeat("store-index", TICK, () -> builder.build(new Pace(1)));
+      repeat("store-new-index", TICK, () -> builder.build(new Pace(1)));
       warmedAtEmptying = published.store().timesEmptied();
       CacheWarmer.start(published, cacheBytes);
       repeat("store-caches", TICK, this::keepCachesUp);
@@ -100,25 +104,26 @@ public final class Upkeep implements AutoCloseable {
     }
   }
 
-  private void mergeIfDue(LongPredicate wantedBytes) {
+  private void mergeIfDue(LongPredicate wantedBytes, Runnable rest) {
     if (serving.get() || published.layers().depth() > MAX_LAYERS_IN_CATCH_UP) {
       Pace pace = new Pace(0);
-      pace.rest(0, FoldingPace.leastNanos(layers.merge(wantedBytes)));
+      pace.rest(0, FoldingPace.leastNanos(layers.merge(wantedBytes, rest)));
     }
+  }
+
+  /** The rest between two spells of a rewrite that begins now. */
+  private Runnable inSpareTime() {
+    Pace pace = new Pace(0);
+    return () -> pace.rest(spare.rest(SpareTime.Job.REWRITE, System.nanoTime()), 0);
   }
 
   /** Smaller layers are stripped as they are merged. */
   private void stripIfChanged() {
     long usn = published.appliedUsn();
     if (usn - usnAtStrip > LULL_CHANGES) {
-      long[] began = {System.nanoTime()};
       boolean complete =
           layers.strip(
-              Tiers.SMALL_BYTES / 2,
-              () -> {
-                restUntilLull(RESTS_A_STRIP * (System.nanoTime() - began[0]));
-                began[0] = System.nanoTime();
-              });
+              Tiers.SMALL_BYTES / 2, inSpareTime(), nanos -> restUntilLull(RESTS_A_STRIP * nanos));
       usnAtStrip = complete ? usn : usnAtStrip;
     }
   }
@@ -163,17 +168,25 @@ public final class Upkeep implements AutoCloseable {
       layers.fold((bytes, paid) ->
           pace.rest(
               FoldingPace.rest(
-                  backlog, paid, published.clientChanges() - before, published.isDraining()),
+                  paid,
+                  published.clientChanges() - before,
+                  published.isDraining(),
+                  spare.rest(SpareTime.Job.FOLD, System.nanoTime())),
               FoldingPace.leastNanos(bytes)));
     }
+  }
+
+  /** It falls while a fold is under way, and is 0 only once the base has every change. */
+  public long unfoldedChanges() {
+    return Math.max(0, published.appliedUsn() - layers.foldedUsn());
   }
 
   /** Does every merge and strip that is due now, at full speed. */
   public void mergeLayers() {
     for (boolean more = true; more; ) {
-      more = layers.merge(_ -> true) > 0;
+      more = layers.merge(_ -> true, () -> {}) > 0;
     }
-    var _ = layers.strip(0, () -> {});
+    var _ = layers.strip(0, () -> {}, _ -> {});
   }
 
   /** Folds the layers that are sealed, at full speed. {@code step} runs between its writes. */

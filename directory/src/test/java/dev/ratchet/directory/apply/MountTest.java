@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a mount must get right because the two servers have different pasts. */
@@ -216,6 +217,43 @@ class MountTest {
     source.write(add(Fixture.id(2), unit, "uid=twin"));
     mountAll();
     assertThat(store.directory.get(NEW).conflicted()).isTrue();
+  }
+
+  /** With one byte coming, each layer of the store's own is too large to be read through. */
+  @ParameterizedTest
+  @CsvSource({
+    "in memory, 1",
+    "sealed, 1",
+    "sealed, 1000000",
+    "folded before, 1000000",
+    "folded meanwhile, 1",
+    "folded meanwhile, 1000000",
+    "merged meanwhile, 1"
+  })
+  void aRivalIsFoundWhereverTheStoreKeepsIt(String place, long bytes) throws IOException {
+    source.write(add(NEW, unit, "uid=other"));
+    source.directory.flush();
+    source.write(add(Fixture.id(2), unit, "uid=twin"));
+    store.write(add(Fixture.id(3), unit, "uid=twin"));
+    switch (place) {
+      case "in memory" -> {}
+      case "folded before" -> store.directory.tidy();
+      default -> store.directory.flush();
+    }
+
+    PublishedState published = store.directory.published();
+    try (MountSurvey survey = new MountSurvey(published, bytes, /* replayed= */ false)) {
+      for (var layer : Transfers.fetch(source.directory, _ -> 0, store.directory)) {
+        survey.add(published.layers().folder().adopt(layer.name(), layer.crc()));
+        survey.await();
+        switch (place) {
+          case "folded meanwhile" -> store.directory.tidy();
+          case "merged meanwhile" -> mergeAll(store);
+          default -> {}
+        }
+      }
+      assertThat(survey.contested).containsExactly(Keys.name(unit, "uid=twin"));
+    }
   }
 
   @Test

@@ -1,8 +1,10 @@
 package dev.ratchet.store.layer;
 
 import dev.ratchet.model.ByteReader;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Passes over a layer's rows in the order of their IDs. For one thread. */
@@ -17,6 +19,7 @@ public final class RowCursor {
   private int part = -1;
   private @Nullable IdDirectory directory;
   private RowDecoder.@Nullable Tables tables;
+  private @Nullable BitSet wantedShapes;
   private int page;
   private ByteReader gaps = NO_GAPS;
   private long id;
@@ -63,6 +66,7 @@ public final class RowCursor {
       part++;
       directory = parts.get(part).directory().get(part == 0);
       tables = null;
+      wantedShapes = null;
       page = directory.pageOf(fromId);
     } else {
       return false;
@@ -101,16 +105,37 @@ public final class RowCursor {
     }
   }
 
-  private RowDecoder.Tables moveToRow() {
+  /**
+   * Before {@link #row}, and with the same test of an attribute's name at each call. It reads no
+   * page of a part in which no row has one.
+   */
+  public boolean mayHave(Predicate<byte[]> attribute) {
+    try {
+      if (wantedShapes == null) {
+        wantedShapes = tables().shapesThatMayHave(attribute);
+      }
+      return !wantedShapes.isEmpty()
+          && wantedShapes.get(moveToRow().nextShapeNumber(Objects.requireNonNull(bits).copy()));
+    } catch (RuntimeException e) {
+      throw file.damaged(e);
+    }
+  }
+
+  private RowDecoder.Tables tables() {
     if (tables == null) {
       tables = parts.get(part).tables().get(part == 0);
     }
+    return tables;
+  }
+
+  private RowDecoder.Tables moveToRow() {
+    RowDecoder.Tables model = tables();
     if (bits == null) {
       bits = window.page(Objects.requireNonNull(directory).pages.get(page));
     }
     for (; unread > 1; unread--) {
-      tables.skip(bits);
+      model.skip(bits);
     }
-    return tables;
+    return model;
   }
 }

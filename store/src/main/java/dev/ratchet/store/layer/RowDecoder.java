@@ -10,8 +10,10 @@ import dev.ratchet.state.Ber;
 import dev.ratchet.state.EntryState;
 import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs {@link Shape}s to spell out rows. For one thread. */
@@ -41,8 +43,34 @@ final class RowDecoder {
       tokens = new PartModel(in);
     }
 
+    int nextShapeNumber(BitReader in) {
+      return (int) tokens.number(Shape.SHAPES, in);
+    }
+
     private ByteReader nextShape(BitReader in) {
-      ByteReader all = new ByteReader(bytes).backTo(shapes[(int) tokens.number(Shape.SHAPES, in)]);
+      return shape(nextShapeNumber(in));
+    }
+
+    /** The numbers of the shapes that have such an attribute, or do not tell. */
+    BitSet shapesThatMayHave(Predicate<byte[]> attribute) {
+      BitSet found = new BitSet();
+      for (int number = 0; number < shapes.length; number++) {
+        for (ByteReader shape = shape(number); shape.hasMore() && !found.get(number); ) {
+          int step = shape.unsignedByte();
+          int argument = shape.varInt();
+          switch (step) {
+            case Shape.BLOB_ROW, Shape.TEXT_ROW -> found.set(number);
+            case Shape.ATTRIBUTE -> found.set(number, attribute.test(names.get(argument)));
+            case Shape.LITERAL -> shape.skip(argument);
+            default -> {}
+          }
+        }
+      }
+      return found;
+    }
+
+    private ByteReader shape(int number) {
+      ByteReader all = new ByteReader(bytes).backTo(shapes[number]);
       int length = all.varInt();
       return new ByteReader(bytes, all.position(), length);
     }

@@ -1,0 +1,55 @@
+package dev.ratchet.directory.upkeep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import org.junit.jupiter.api.Test;
+
+/** A machine of four cores, on simulated time. */
+class SpareTimeTest {
+  private static final long STEP_NANOS = 50_000_000;
+
+  private double clients;
+  private double rewrite;
+  private double fold;
+  private long nanos;
+  private final SpareTime spare =
+      new SpareTime(() -> Math.max(0, 4 - clients - rewrite - fold), 4, 0);
+
+  @Test
+  void itTakesWhatClientsLeaveButForOneCore() {
+    run(2.4, false);
+    assertThat(fold).isCloseTo(0.6, within(0.05));
+
+    run(0, false);
+    assertThat(fold).isEqualTo(1);
+  }
+
+  @Test
+  void itGivesWayToClientsButNeverStops() {
+    run(0, true);
+    assertThat(rewrite + fold).isEqualTo(2);
+
+    run(4, true);
+    assertThat(new double[] {rewrite, fold})
+        .containsOnly(new double[] {SpareTime.LEAST_SHARE}, within(0.001));
+  }
+
+  @Test
+  void aRewriteComesBeforeTheFold() {
+    run(1.7, true);
+
+    assertThat(rewrite).isEqualTo(1);
+    assertThat(fold).isCloseTo(0.3, within(0.05));
+  }
+
+  /** For four seconds. */
+  private void run(double clientCores, boolean rewriting) {
+    clients = clientCores;
+    for (int step = 0; step < 80; step++) {
+      nanos += STEP_NANOS;
+      rewrite = rewriting ? 1 / (1 + spare.rest(SpareTime.Job.REWRITE, nanos)) : 0;
+      fold = 1 / (1 + spare.rest(SpareTime.Job.FOLD, nanos));
+    }
+  }
+}
