@@ -188,6 +188,12 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}."
           action: Step it, for it decides which of two concurrent writes wins. A memory snapshot leaves it behind.
+      - alert: RatchetSecretUsed
+        expr: increase(ratchet_secret_commands_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A command has used the cluster secret on {{ $labels.instance }}."
+          action: Find its line in the audit log. Outside an emergency, run commands with --as.
       - alert: RatchetConflicts
         expr: max(ratchet_conflicts) > 0
         for: 5m

@@ -211,3 +211,13 @@ tests:
         eval_time: 20m
         exp_samples:
           - { labels: '{alertname="RatchetReadOnlyStale", severity="warning", instance="r2"}', value: 1 }
+  - name: a command uses the cluster secret on one server, and did so long ago on another
+    interval: 1m
+    input_series:
+      - { series: 'ratchet_secret_commands_total{job="ratchet", instance="a1"}', values: 0+0x15 1+0x20 }
+      - { series: 'ratchet_secret_commands_total{job="ratchet", instance="a2"}', values: 3+0x35 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="RatchetSecretUsed", severity="warning", instance="a1"}', value: 1 }

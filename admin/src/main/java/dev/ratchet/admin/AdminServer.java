@@ -23,7 +23,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 
-/** The listener: plain HTTP on a loopback address, and HTTPS on any other. */
+/** The listener: HTTPS, and on a loopback address plain HTTP too. */
 public final class AdminServer {
   private static final System.Logger LOG = System.getLogger(AdminServer.class.getName());
 
@@ -63,10 +63,14 @@ public final class AdminServer {
   static void listenOnceFree(HttpPort port, Config config, Supplier<Supplier<SSLEngine>> engines)
       throws InterruptedException {
     InetSocketAddress address = config.listenAddress(Setting.ADMIN_LISTEN).orElseThrow();
-    Supplier<SSLEngine> tls = address.getAddress().isLoopbackAddress() ? null : engines.get();
+    boolean loopback = address.getAddress().isLoopbackAddress();
     for (boolean told = false; ; told = true) {
       try {
-        port.listen(address, tls);
+        // On loopback TLS is rare, so no start pays for setting it up.
+        var _ =
+            loopback
+                ? port.listenForEither(address, () -> engines.get().get())
+                : port.listen(address, engines.get());
         return;
       } catch (IOException e) {
         LOG.log(

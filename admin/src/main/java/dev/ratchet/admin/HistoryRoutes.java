@@ -1,18 +1,22 @@
 package dev.ratchet.admin;
 
 import dev.ratchet.admin.api.HistoryPage;
+import dev.ratchet.admin.desk.DeskView;
 import dev.ratchet.admin.http.AdminRequest;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.http.Reply;
 import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.history.EventText;
 import dev.ratchet.history.Page;
 import dev.ratchet.history.Query;
+import dev.ratchet.history.ShownChange;
 import dev.ratchet.platform.Json;
 import dev.ratchet.reconcile.api.Undoing;
 import dev.ratchet.reconcile.undo.AuthorUndo;
 import dev.ratchet.reconcile.write.OperatorWrites;
+import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.server.history.HistoryService;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.write.request.Requester;
@@ -23,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** The paths of {@code ratchet history} and {@code ratchet undo}. */
@@ -30,10 +35,34 @@ record HistoryRoutes(ServedDirectory served) {
   private static final long PROGRESS_NANOS = Duration.ofSeconds(2).toNanos();
 
   Object page(AdminRequest request) throws IOException {
-    return served.read(directory -> page(query(request, new EventText(directory)), directory));
+    return served.read(directory -> {
+      Query query = query(request, new EventText(directory));
+      if (request.ticket().isEmpty() || !served.access(request).isUnderRules()) {
+        return page(query, directory);
+      }
+      // An auditor is under the read rules. They cannot be held against an entry that is gone.
+      ReadAccess access = served.access(request);
+      DeskView view =
+          new DeskView(
+              directory, served.server().security().orElseThrow(HttpRefusal::notServing), access);
+      return page(
+          query,
+          directory,
+          (id, change) ->
+              directory.get(id) instanceof Entry entry && access.entry(entry)
+                  ? view.seen(change, entry)
+                  : view.unseen(change));
+    });
   }
 
   HistoryPage page(Query query, Directory directory) throws IOException {
+    return page(query, directory, (_, change) -> change);
+  }
+
+  private HistoryPage page(
+      Query query, Directory directory, BiFunction<Long, ShownChange, ShownChange> asSeen)
+      throws IOException {
+    EventText text = new EventText(directory);
     List<String> gaps = new ArrayList<>();
     String doubt = query.cursor().isEmpty() ? served.doubt() : "";
     if (!doubt.isEmpty()) {
@@ -42,7 +71,9 @@ record HistoryRoutes(ServedDirectory served) {
     Page page = service().query(query);
     page.gaps().forEach(gap -> gaps.add(gap.sentence()));
     return new HistoryPage(
-        page.events().stream().map(new EventText(directory)::show).toList(), gaps, page.cursor());
+        page.events().stream().map(event -> asSeen.apply(event.entry(), text.show(event))).toList(),
+        gaps,
+        page.cursor());
   }
 
   private static Query query(AdminRequest request, EventText text) {

@@ -126,7 +126,7 @@ record ReadOnlyRoutes(ServedDirectory served) {
     if (target[0].isEmpty()) {
       return Optional.empty();
     }
-    served.sessions().requireSecret(request);
+    served.sessions().requireCommand(request);
     if (target.length == 1) {
       Directory directory = served.server().directory().orElseThrow(HttpRefusal::notServing);
       return redacted.answer(directory, uri, request.content());

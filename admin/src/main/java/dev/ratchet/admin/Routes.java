@@ -3,10 +3,13 @@ package dev.ratchet.admin;
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Messages.Change;
+import dev.ratchet.admin.api.Messages.CommandSignIn;
+import dev.ratchet.admin.api.Messages.Ids;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Messages.Positions;
 import dev.ratchet.admin.api.Messages.Settlement;
 import dev.ratchet.admin.api.Messages.SignIn;
+import dev.ratchet.admin.api.Messages.Ticket;
 import dev.ratchet.admin.api.Messages.Voucher;
 import dev.ratchet.admin.api.RevertRehearsal;
 import dev.ratchet.admin.certificate.Issuer;
@@ -14,6 +17,8 @@ import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.admin.client.Survey;
 import dev.ratchet.admin.console.AdminSessions;
 import dev.ratchet.admin.console.Browser;
+import dev.ratchet.admin.console.CommandAudit;
+import dev.ratchet.admin.console.CommandTickets;
 import dev.ratchet.admin.console.ConflictList;
 import dev.ratchet.admin.console.Console;
 import dev.ratchet.admin.console.Edits;
@@ -64,6 +69,9 @@ final class Routes implements HttpPort.Handler {
   private final BackgroundComparison watch;
   private final AdminClient client;
   private final AdminSessions sessions;
+  private final CommandAudit audit;
+  private final CommandTickets tickets;
+  private final CommandGate gate;
   private final ServedDirectory served;
   private @Nullable ClusterReport survey;
 
@@ -80,7 +88,11 @@ final class Routes implements HttpPort.Handler {
     this.readiness = readiness;
     this.watch = watch;
     this.client = client;
-    this.sessions = new AdminSessions(server, replicas, new Guarantors(replicas, client));
+    Guarantors guarantors = new Guarantors(replicas, client);
+    this.audit = new CommandAudit(server);
+    this.tickets = new CommandTickets(server, replicas, guarantors, audit);
+    this.sessions = new AdminSessions(server, replicas, guarantors, tickets);
+    this.gate = new CommandGate(sessions, tickets, audit);
     this.served = new ServedDirectory(server, replicas, sessions);
   }
 
@@ -89,7 +101,7 @@ final class Routes implements HttpPort.Handler {
     return switch (head.route()) {
       case "GET /live" -> Lane.INSTANT;
       case "GET /ready" -> asksForWrites(head) ? Lane.READINESS : Lane.INSTANT;
-      case "POST /api/sign-in" -> Lane.SIGN_IN;
+      case "POST /api/sign-in", "POST /api/command/sign-in" -> Lane.SIGN_IN;
       default -> sessions.knows(head) ? Lane.ADMINISTRATOR : Lane.PUBLIC;
     };
   }
@@ -132,22 +144,32 @@ final class Routes implements HttpPort.Handler {
     return switch (route) {
       case "GET /live" -> Reply.text(200, "alive\n");
       case "GET /ready" -> readiness(asksForWrites(request));
-      case "GET /metrics" -> Reply.text(200, Metrics.scrape(server, replicas, readiness, watch));
+      case "GET /metrics" ->
+          Reply.text(
+              200, Metrics.scrape(server, replicas, readiness, watch, audit.commandsWithSecret()));
       case "POST /api/sign-in" -> sessions.signIn(request);
+      case "POST /api/command/sign-in" ->
+          tickets.signIn(request.body(CommandSignIn.class), request.client().address());
       case "POST /api/sign-out" -> {
         sessions.signOut(request);
         yield new Note("Signed out.");
       }
-      case String _ when route.contains(" /api/desk/") -> new DeskRoutes(served).answer(request);
+      case String _ when route.contains(" /api/desk/") ->
+          gate.pass(request, () -> new DeskRoutes(served).answer(request));
       default ->
           route.contains(" /api/")
-              ? forAdministrators(route, request)
+              ? gate.pass(request, () -> forAdministrators(route, request))
               : Console.file(request.path());
     };
   }
 
   private Object forAdministrators(String route, AdminRequest request) throws IOException {
     sessions.requireAdministrator(request);
+    if (route.equals("POST /api/names") && !request.ticket().isEmpty()) {
+      // A person is told only the names that she could read here.
+      return served.readAsItStands(directory ->
+          Digests.names(directory, request.body(Ids.class), served.access(request)::entry));
+    }
     if (new ReadOnlyRoutes(served).passOn(request, redacted).orElse(null)
         instanceof byte[] answer) {
       return answer;
@@ -195,12 +217,12 @@ final class Routes implements HttpPort.Handler {
           served.read(directory ->
               new Edits(directory, served.edit(request))
                   .change(request.body(Change.class), request.text("first-use").equals("yes")));
-      default -> forHoldersOfTheSecret(route, request);
+      default -> forCommands(route, request);
     };
   }
 
-  private Object forHoldersOfTheSecret(String route, AdminRequest request) throws IOException {
-    sessions.requireSecret(request);
+  private Object forCommands(String route, AdminRequest request) throws IOException {
+    sessions.requireCommand(request);
     if (new ReconcileRoutes(served).answer(request) instanceof Object answer) {
       return answer;
     }
@@ -235,8 +257,18 @@ final class Routes implements HttpPort.Handler {
                   : Drain::withdraw);
       case "POST /api/voucher" -> sessions.open(request.body(SignIn.class), request.text("client"));
       case "POST /api/voucher/check" -> sessions.check(request.body(Voucher.class));
+      case "POST /api/voucher/command" ->
+          tickets.signInHere(request.body(CommandSignIn.class), request.text("client"));
+      case "POST /api/voucher/ticket" -> tickets.judgeHere(request.body(Ticket.class));
+      case "POST /api/command/failed" -> new Note("Noted.");
+      case "POST /api/secret/after-removal" ->
+          new SecretRoutes(server)
+              .replaceAfterRemoval(request, client, replicas.self(), orders.removed());
+      case "POST /api/secret/replace" ->
+          new SecretRoutes(server).replace(request, client, replicas.self());
       case "POST /api/certificate" ->
           new Issuer(server, replicas).issue(request.body(Issuer.Request.class));
+      case "GET /api/cluster-id" -> new Note(server.secret().clusterId().toString());
       case "GET /api/secret" -> new SecretRoutes(server).held();
       case "POST /api/secret" -> new SecretRoutes(server).take(request);
       case "GET /api/secret/holders" -> new SecretRoutes(server).holders();
@@ -266,7 +298,7 @@ final class Routes implements HttpPort.Handler {
   private List<String> beginCopy(String operation, AdminRequest request) throws IOException {
     Security security = server.security().orElseThrow(HttpRefusal::notServing);
     List<String> lackingSites = new CopySource(replicas, client).pullFromEverySite();
-    security.recordCopy(operation, request.client().address());
+    security.recordCopy(operation, sessions.caller(request), request.client().address());
     return lackingSites;
   }
 

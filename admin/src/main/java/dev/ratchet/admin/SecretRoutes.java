@@ -1,9 +1,15 @@
 package dev.ratchet.admin;
 
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.RosterReport.Removed;
 import dev.ratchet.admin.api.SecretMessages.HeldSecrets;
 import dev.ratchet.admin.api.SecretMessages.Holders;
 import dev.ratchet.admin.api.SecretMessages.NewSecrets;
+import dev.ratchet.admin.api.SecretMessages.Replacement;
+import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.admin.client.Rotation;
 import dev.ratchet.admin.http.AdminRequest;
+import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.peer.trust.SecretParcel;
@@ -11,6 +17,8 @@ import dev.ratchet.peer.trust.ServerKey;
 import dev.ratchet.server.SecretHolders;
 import dev.ratchet.server.Server;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 
 /** A server's part in a rotation of the cluster secret. */
 record SecretRoutes(Server server) {
@@ -31,6 +39,34 @@ record SecretRoutes(Server server) {
             : SecretParcel.openStep(step.sealed(), server.ownKeys().all());
     server.secret().adopt(next, request.text("deciding").equals("true"));
     return held();
+  }
+
+  Rotation.Outcome replace(AdminRequest request, AdminClient client, Member self)
+      throws IOException {
+    return rotation(Set.copyOf(request.body(Replacement.class).leftOut()), client, self).run(false);
+  }
+
+  /** An operator may shut out only servers that have been removed. */
+  Rotation.Outcome replaceAfterRemoval(
+      AdminRequest request, AdminClient client, Member self, Removed removed) throws IOException {
+    Set<String> leftOut = Set.copyOf(request.body(Replacement.class).leftOut());
+    if (!removed.members().stream().map(Member::address).toList().containsAll(leftOut)) {
+      throw new HttpRefusal(409, self.name() + " has not heard of the removal");
+    }
+    return rotation(leftOut, client, self).run(true);
+  }
+
+  private Rotation rotation(Set<String> leftOut, AdminClient client, Member self)
+      throws IOException {
+    if (leftOut.contains(self.address())) {
+      throw new HttpRefusal(
+          409, self.name() + " is to be left out; name another server with --url");
+    } else if (server.secret().current().inUse().asAuthority().isPresent()) {
+      throw new HttpRefusal(
+          409,
+          "this secret also signs the clients' certificates; replace it once without --as, which keeps that key");
+    }
+    return new Rotation(server.config().credentials(), List.of(self), leftOut, client, _ -> {});
   }
 
   Holders holders() {

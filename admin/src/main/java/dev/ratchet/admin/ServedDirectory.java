@@ -13,6 +13,7 @@ import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.security.Security;
+import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.server.Server;
 import dev.ratchet.state.change.EntryId;
@@ -99,6 +100,14 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
     return writes(request, request.client().undated());
   }
 
+  /** What the caller may read. */
+  ReadAccess access(AdminRequest request) {
+    return server
+        .security()
+        .orElseThrow(HttpRefusal::notServing)
+        .readAccess(sessions.caller(request));
+  }
+
   /** For a single edit, which must not undo one that was asked for after it. */
   OperatorWrites edit(AdminRequest request) {
     return writes(request, request.client());
@@ -114,7 +123,7 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
         caller.id() == EntryId.NONE ? operatorOf(request) : "");
   }
 
-  private static String operatorOf(AdminRequest request) {
+  static String operatorOf(AdminRequest request) {
     String name = URLDecoder.decode(request.header(ClusterAccess.OPERATOR_HEADER), UTF_8);
     return name.isEmpty()
         ? "unnamed"

@@ -112,7 +112,7 @@ final class Commands {
       case "backup-key" -> new BackupKeyCommand();
       case "restore" -> new RestoreCommand();
       case "export" -> new ExportCommand();
-      case "follow" -> new FollowCommand();
+      case "follow" -> FollowCommand.spec();
       case "lab" -> new LabCommand();
       case "generate" -> new DerivedFilesCommand();
       case "bench" -> new BenchCommand();

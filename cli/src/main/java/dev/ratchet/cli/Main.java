@@ -49,6 +49,7 @@ public final class Main {
     }
     addHelp(root);
     return root.setExpandAtFiles(false)
+        .setExecutionStrategy(ClusterRun::execute)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .setParameterExceptionHandler((e, _) -> reportUsage(e))

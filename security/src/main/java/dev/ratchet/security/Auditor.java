@@ -18,7 +18,7 @@ public final class Auditor {
   private final InstantSource clock;
   private final @Nullable AuditLog log;
 
-  Auditor(@Nullable Path file, InstantSource clock) {
+  public Auditor(@Nullable Path file, InstantSource clock) {
     this.clock = clock;
     log = file == null ? null : new AuditLog(file, FILE_BYTES);
   }
@@ -31,6 +31,14 @@ public final class Auditor {
   /** A sign-in that this server did not check itself. */
   public void recordVerdict(String name, String client, BindResult result) {
     recordBind(client, dnOr(name, result.caller().dn()), result, "passed on");
+  }
+
+  /** What one of Ratchet's commands has asked for. */
+  public void recordCommand(
+      String operation, String client, String actor, ResultCode code, String detail) {
+    if (log != null) {
+      log.add(new AuditLog.Event(clock.millis(), operation, client, actor, "", code, detail));
+    }
   }
 
   /** To be called before an audited request's answer leaves, so that no crash loses its line. */
@@ -79,7 +87,7 @@ public final class Auditor {
     return Dn.parseOrNull(name) == null ? otherwise : name;
   }
 
-  void close() {
+  public void close() {
     if (log != null) {
       log.close();
     }

@@ -126,7 +126,15 @@ public final class Security implements AutoCloseable {
     binds = new Binds(configuration, authenticator, audit);
     var passwordWrites = new PasswordWrites(directory, configuration, pool, authenticator, clock);
     writes =
-        new CheckedWrites(directory, configuration, callers, passwordWrites, writer, audit, clock);
+        new CheckedWrites(
+            directory,
+            configuration,
+            callers,
+            passwordWrites,
+            writer,
+            audit,
+            clock,
+            replica::format);
     route =
         new Route(
             directory,
@@ -207,9 +215,9 @@ public final class Security implements AutoCloseable {
   }
 
   /** Audits a backup or an export, which holds every password hash, before it is sent. */
-  public void recordCopy(String operation, String client) {
+  public void recordCopy(String operation, Caller caller, String client) {
     String base = directory.base().toString();
-    audit.record(operation, client, operator(), base, ResultCode.SUCCESS, "");
+    audit.record(operation, client, caller, base, ResultCode.SUCCESS, "");
     audit.awaitLines();
   }
 

@@ -184,6 +184,11 @@ public final class Server implements ServerProcess {
     return supervisor.run().filter(Run::serving).flatMap(Run::security);
   }
 
+  /** Null if nothing is audited. */
+  public @Nullable Path auditLog() {
+    return setup().auditLog();
+  }
+
   /** For the server's own writes, which no rights limit. */
   public Optional<Writer> writer() {
     return supervisor.run().filter(Run::serving).flatMap(Run::writer);

@@ -26,6 +26,18 @@ public final class ClusterAccess {
   /** Who runs a command, as USER@HOST and URL-encoded. Nothing proves it. */
   public static final String OPERATOR_HEADER = "Ratchet-Operator";
 
+  /** The {@link Invocation#words} of the command that sends the request, URL-encoded. */
+  public static final String COMMAND_HEADER = "Ratchet-Command";
+
+  /** On the first request that a command with the secret sends to each server. */
+  public static final String BEGINS_HEADER = "Ratchet-Begins";
+
+  /** The scheme of the Authorization header with which a person's command shows its ticket. */
+  public static final String TICKET = "Ticket ";
+
+  /** Begins the reason why a server, which must be running, would not answer a person. */
+  public static final String TURNED_AWAY = "It runs, but ";
+
   /** The part of an admin URL after its #: the read-only server that a request is passed on to. */
   public static final String READ_ONLY_HEADER = "Ratchet-Read-Only";
 

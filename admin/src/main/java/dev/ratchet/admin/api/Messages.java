@@ -1,5 +1,6 @@
 package dev.ratchet.admin.api;
 
+import dev.ratchet.security.policy.Role;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,15 @@ public final class Messages {
   public record Note(String message) {}
 
   public record SignIn(String name, String password) {}
+
+  /** A person's sign-in for one run of a command. */
+  public record CommandSignIn(String name, String password, Invocation command) {}
+
+  /** What every server takes in place of her password. An empty one comes with the reason. */
+  public record Ticket(String text, String refusal) {}
+
+  /** Whom a ticket stands for, and her roles at this moment. A sign-in that has ended has none. */
+  public record Person(String dn, List<Role> roles) {}
 
   /** The server is the name of the one whose console it is. */
   public record Session(

@@ -35,4 +35,7 @@ public final class SecretMessages {
    * @param highest the highest number that a secret is known to have had
    */
   public record Holders(Map<String, String> diskKeys, List<String> removed, int highest) {}
+
+  /** Asks a server to replace the secret itself, for a person who must not learn it. */
+  public record Replacement(List<String> leftOut) {}
 }

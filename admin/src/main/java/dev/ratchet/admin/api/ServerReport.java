@@ -170,6 +170,11 @@ public record ServerReport(
     return !answered() && nextStep.contains(SecretLabel.REMEDY);
   }
 
+  /** Whether it runs, but would not answer the person who asked. */
+  public boolean turnedAway() {
+    return !answered() && nextStep.contains(ClusterAccess.TURNED_AWAY);
+  }
+
   /** Whether any of these has an open link to this server, which shows that it runs. */
   public boolean linkedFrom(List<ServerReport> others) {
     return others.stream()

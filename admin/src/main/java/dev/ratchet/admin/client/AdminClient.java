@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import dev.ratchet.admin.api.ClusterAccess;
+import dev.ratchet.admin.api.Invocation;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Messages.Positions;
-import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.platform.Json;
 import java.io.FilterInputStream;
@@ -14,51 +14,52 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
-import java.net.InetAddress;
-import java.net.Proxy;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLHandshakeException;
-import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
-/** Calls servers' admin interfaces as a holder of the cluster secret. Safe for many threads. */
+/**
+ * Calls servers' admin interfaces, as a holder of the cluster secret or as a person. Safe for many
+ * threads.
+ */
 public final class AdminClient {
   /** For requests that do real work. A status has the shorter limit given to the constructor. */
   private static final Duration WORK_LIMIT = Duration.ofMinutes(5);
 
-  private final Supplier<Keyring> keyring;
+  private final Proof proof;
   private final Duration patience;
-  private final String operator;
+  private final Invocation command;
   private final Consumer<String> warnings;
   private @Nullable Duration longestSilence;
   private final AtomicBoolean warned = new AtomicBoolean();
-  private final Map<ClusterSecret, SSLSocketFactory> sockets = new ConcurrentHashMap<>();
+
+  /** The servers that know of this command, by their URLs without a fragment. */
+  private Set<URI> told = ConcurrentHashMap.newKeySet();
+
+  private AtomicReference<String> lastToAnswer = new AtomicReference<>("");
 
   public AdminClient(Supplier<Keyring> keyring, Duration patience) {
-    this(keyring, patience, _ -> {}, "");
+    this(new SecretProof(keyring), patience, _ -> {}, Invocation.NONE);
   }
 
-  /**
-   * {@code warnings} hears once that a server has saved writes in its own site only. The history
-   * names {@code operator} as their author.
-   */
+  /** {@code warnings} hears once that a server has saved writes in its own site only. */
   public AdminClient(
-      Supplier<Keyring> keyring, Duration patience, Consumer<String> warnings, String operator) {
-    this.operator = operator;
-    this.warnings = warnings;
-    this.keyring = keyring;
+      Proof proof, Duration patience, Consumer<String> warnings, Invocation command) {
+    this.proof = proof;
     this.patience = patience;
+    this.warnings = warnings;
+    this.command = command;
   }
 
   /**
@@ -66,9 +67,34 @@ public final class AdminClient {
    * up on one that has answered nothing for that long.
    */
   public AdminClient bearingSilenceFor(Duration longest) {
-    AdminClient watchful = new AdminClient(keyring, patience, warnings, operator);
+    AdminClient watchful = with(proof);
     watchful.longestSilence = longest;
     return watchful;
+  }
+
+  /** A client of the same command, with these secrets. */
+  public AdminClient holding(Supplier<Keyring> keyring) {
+    return with(new SecretProof(keyring));
+  }
+
+  public AdminClient with(Proof other) {
+    AdminClient copy = new AdminClient(other, patience, warnings, command);
+    copy.told = told;
+    copy.lastToAnswer = lastToAnswer;
+    return copy;
+  }
+
+  /** Why the person's sign-in was refused, if it was. */
+  public Optional<String> refusal() {
+    return proof instanceof PersonProof person ? person.refusal() : Optional.empty();
+  }
+
+  /** Has the server that answered last audit that the command has failed, if any has answered. */
+  public void reportFailure() throws IOException {
+    String url = Objects.requireNonNull(lastToAnswer.get());
+    if (!url.isEmpty()) {
+      var _ = ask(url, "command/failed", "", Note.class);
+    }
   }
 
   public static String encode(String parameter) {
@@ -150,41 +176,29 @@ public final class AdminClient {
             .toList());
   }
 
-  /** During a rotation, a server is sent the token of no other secret than the one it proves. */
   private HttpURLConnection open(String url, String path, @Nullable Object body, Duration limit)
-      throws IOException {
-    Keyring held = keyring.get();
-    try {
-      return open(held.inUse(), url, path, body, limit);
-    } catch (IOException e) {
-      if (held.rotating() && e.getCause() instanceof SSLHandshakeException) {
-        return open(held.secrets().getLast(), url, path, body, limit);
-      }
-      throw e;
-    }
-  }
-
-  private HttpURLConnection open(
-      ClusterSecret secret, String url, String path, @Nullable Object body, Duration limit)
       throws IOException {
     if (!url.matches("https?://[^/]+/?(#.+)?")) {
       throw new IOException("'" + url + "' is not an admin URL, such as https://ldap1:7390");
     }
-    URI target = URI.create(url).resolve("/api/" + path);
-    var connection = (HttpURLConnection) target.toURL().openConnection(Proxy.NO_PROXY);
-    if (connection instanceof HttpsURLConnection https) {
-      sockets.keySet().retainAll(keyring.get().secrets());
-      https.setSSLSocketFactory(
-          sockets.computeIfAbsent(secret, _ -> new PinnedSockets(secret.certificate())));
-    } else if (!InetAddress.getByName(target.getHost()).isLoopbackAddress()) {
-      throw new IOException(url + ": credentials go to other machines only over https://");
-    }
+    return proof.open(
+        URI.create(url).resolve("/api/" + path),
+        connection -> send(connection, url, body, limit),
+        (connection, own) -> send(connection, url, own, patience));
+  }
+
+  private HttpURLConnection send(
+      HttpURLConnection connection, String url, @Nullable Object body, Duration limit)
+      throws IOException {
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout((int) patience.toMillis());
     connection.setReadTimeout((int) limit.toMillis());
-    connection.setRequestProperty("Authorization", "Bearer " + ClusterAccess.token(secret));
-    connection.setRequestProperty(ClusterAccess.LABEL_HEADER, secret.label().text());
-    connection.setRequestProperty(ClusterAccess.OPERATOR_HEADER, encode(operator));
+    connection.setRequestProperty(ClusterAccess.OPERATOR_HEADER, encode(command.operator()));
+    connection.setRequestProperty(ClusterAccess.COMMAND_HEADER, encode(command.words()));
+    URI server = URI.create(url).resolve("/");
+    if (!command.equals(Invocation.NONE) && !told.contains(server)) {
+      connection.setRequestProperty(ClusterAccess.BEGINS_HEADER, "yes");
+    }
     if (URI.create(url).getRawFragment() instanceof String readOnly) {
       connection.setRequestProperty(ClusterAccess.READ_ONLY_HEADER, readOnly);
     }
@@ -210,11 +224,14 @@ public final class AdminClient {
           "Saved alone: this site is cut off, and no other site holds these writes yet.");
     }
     if (code == HttpURLConnection.HTTP_OK) {
+      told.add(server);
+      lastToAnswer.set(server.toString());
       return connection;
     }
     try (InputStream error = connection.getErrorStream()) {
       boolean ours = error != null && "application/json".equals(connection.getContentType());
-      throw new IOException(
+      throw new Proof.Refused(
+          code,
           ours ? Json.read(Note.class, error.readAllBytes()).message() : url + ": HTTP " + code);
     }
   }

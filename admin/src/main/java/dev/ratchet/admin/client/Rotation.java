@@ -46,7 +46,7 @@ public final class Rotation {
       Path credentials,
       List<Member> contacts,
       Set<String> leftOut,
-      Duration patience,
+      AdminClient like,
       Consumer<String> progress)
       throws IOException {
     this.credentials = credentials;
@@ -54,7 +54,7 @@ public final class Rotation {
     this.leftOut = leftOut;
     this.progress = progress;
     keyring = Credentials.load(credentials);
-    client = new AdminClient(() -> keyring, patience);
+    client = like.holding(() -> keyring);
   }
 
   /**
@@ -77,8 +77,13 @@ public final class Rotation {
 
   /** The number of the newest secret in the credentials, or on any server that answers. */
   public int newestHeld() throws IOException {
-    return Math.max(
-        keyring.newest().label().number(), Muster.take(client, contacts, leftOut, true).newest());
+    return Math.max(keyring.newest().label().number(), newestHeld(client, contacts, leftOut));
+  }
+
+  /** The same without any credentials. */
+  public static int newestHeld(AdminClient client, List<Member> contacts, Set<String> leftOut)
+      throws IOException {
+    return Muster.take(client, contacts, leftOut, true).newest();
   }
 
   /** Once any server presents a new secret, the only way that cuts no link is forward. */

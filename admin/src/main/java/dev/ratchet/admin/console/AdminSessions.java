@@ -34,9 +34,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who is asking: a holder of the cluster secret, or someone with a role or a group who signed in to
- * the console. A console session belongs to the run that checked its password, so a memory snapshot
- * cannot bring one back.
+ * Who is asking: a holder of the cluster secret, a person's command, or someone with a role or a
+ * group who signed in to the console. A console session belongs to the run that checked its
+ * password, so a memory snapshot cannot bring one back.
  */
 public final class AdminSessions {
   private static final String NEEDS_SIGN_IN =
@@ -47,6 +47,7 @@ public final class AdminSessions {
   private final Server server;
   private final Replicas replicas;
   private final Guarantors guarantors;
+  private final CommandTickets tickets;
   private final SessionTable<Proof> open =
       new SessionTable<>(System::nanoTime, this::isOfEarlierRun);
 
@@ -61,7 +62,9 @@ public final class AdminSessions {
     record Borrowed(Guarantors.Guarantee guarantee) implements Proof {}
   }
 
-  public AdminSessions(Server server, Replicas replicas, Guarantors guarantors) {
+  public AdminSessions(
+      Server server, Replicas replicas, Guarantors guarantors, CommandTickets tickets) {
+    this.tickets = tickets;
     this.server = server;
     this.replicas = replicas;
     this.guarantors = guarantors;
@@ -124,7 +127,7 @@ public final class AdminSessions {
         : Voucher.REFUSED;
   }
 
-  private static @Nullable Caller bind(
+  static @Nullable Caller bind(
       SignIn given, String clientAddress, Security security, Directory directory) {
     String name =
         given.name().equals("admin") ? security.operator().dn() : bindName(given.name(), directory);
@@ -187,18 +190,23 @@ public final class AdminSessions {
 
   /** A quick look that reads no entry, so the session may yet turn out to have ended. */
   public boolean knows(AdminRequest request) {
-    return open.get(request.bearerToken()).isPresent() || holdsSecret(request);
+    return open.get(request.bearerToken()).isPresent() || isCommand(request);
+  }
+
+  /** A person's command has been held against her roles before it comes to any route. */
+  private boolean isCommand(AdminRequest request) {
+    return holdsSecret(request) || tickets.isShownBy(request);
   }
 
   /** For what must work at the gate, or hands out password hashes. */
-  public void requireSecret(AdminRequest request) {
-    if (!holdsSecret(request)) {
+  public void requireCommand(AdminRequest request) {
+    if (!isCommand(request)) {
       throw refusal(request, "this needs the credentials of this server's cluster");
     }
   }
 
   public void requireAdministrator(AdminRequest request) {
-    if (!holdsSecret(request)
+    if (!isCommand(request)
         && proofOf(request.bearerToken()).filter(AdminSessions::administers).isEmpty()) {
       throw refusal(request, NEEDS_SIGN_IN);
     }
@@ -214,7 +222,7 @@ public final class AdminSessions {
 
   /** For the help desk's page, whose answers go by the rights of the {@link #caller}. */
   public void requireSession(AdminRequest request) {
-    if (!holdsSecret(request) && proofOf(request.bearerToken()).isEmpty()) {
+    if (!isCommand(request) && proofOf(request.bearerToken()).isEmpty()) {
       throw refusal(request, NEEDS_SIGN_IN);
     }
   }
@@ -223,6 +231,8 @@ public final class AdminSessions {
   public Caller caller(AdminRequest request) {
     if (holdsSecret(request)) {
       return server.security().orElseThrow(HttpRefusal::notServing).operator();
+    } else if (!request.ticket().isEmpty()) {
+      return tickets.caller(request);
     }
     return switch (proofOf(request.bearerToken())
         .orElseThrow(() -> refusal(request, NEEDS_SIGN_IN))) {
@@ -262,7 +272,7 @@ public final class AdminSessions {
     };
   }
 
-  private boolean holdsSecret(AdminRequest request) {
+  public boolean holdsSecret(AdminRequest request) {
     byte[] given = request.bearerToken().getBytes(UTF_8);
     return server.secret().current().secrets().stream()
         .anyMatch(

@@ -10,8 +10,8 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * Serving peers that check console sign-ins for a server at the gate, whose own entries may hold
- * old passwords and former administrators.
+ * Serving peers that check sign-ins for a server at the gate, whose own entries may hold old
+ * passwords and former administrators.
  */
 public record Guarantors(Replicas replicas, AdminClient client) {
   private static final int MOST_TRIED = 3;
@@ -36,6 +36,22 @@ public record Guarantors(Replicas replicas, AdminClient client) {
         peers.isEmpty()
             ? "This server is not serving, and reaches no server that could check your password. 'ratchet status' says why."
             : "This server is not serving, and its peers could not check your password just now. Try again.");
+  }
+
+  /** The answer of the first that can give one, about a person who runs a command. */
+  <T> T ask(String path, Object question, Class<T> answer) {
+    List<Member> peers = replicas.servingPeers().stream().limit(MOST_TRIED).toList();
+    for (Member peer : peers) {
+      try {
+        return client.ask(peer.adminUrl(), path, question, answer);
+      } catch (IOException e) {
+        System.getLogger(Guarantors.class.getName())
+            .log(System.Logger.Level.DEBUG, "a peer could not check a sign-in", e);
+      }
+    }
+    throw new HttpRefusal(
+        503,
+        "its entries may be old, and it reaches no server that could check who you are. In an emergency, use the cluster secret");
   }
 
   boolean holds(Guarantee guarantee) {

@@ -308,6 +308,21 @@ public record DeskView(Directory directory, Security security, ReadAccess access
         attributes);
   }
 
+  /** A change to an entry that is hidden, or may have been: only its time, author and kind. */
+  public ShownChange unseen(ShownChange change) {
+    return new ShownChange(
+        change.time(),
+        "(hidden)",
+        seenName(change.author()),
+        seenName(change.proxy()),
+        change.command(),
+        change.server(),
+        change.operation(),
+        "",
+        "",
+        List.of());
+  }
+
   private List<String> seen(Entry account, Attr attr, List<String> values) {
     return values.stream()
         .filter(value -> access.pastValue(account, attr, value.getBytes(UTF_8)))

@@ -1,5 +1,6 @@
 package dev.ratchet.admin.http;
 
+import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.platform.Json;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -73,6 +74,14 @@ public record AdminRequest(
   /** Whether the client names this media type. */
   public boolean accepts(String type) {
     return header("Accept").contains(type);
+  }
+
+  /** That of a person's command, or the empty string. */
+  public String ticket() {
+    String header = header("Authorization");
+    return header.startsWith(ClusterAccess.TICKET)
+        ? header.substring(ClusterAccess.TICKET.length())
+        : "";
   }
 
   public String bearerToken() {

@@ -2,6 +2,7 @@ package dev.ratchet.admin.http;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -88,6 +89,17 @@ public final class HttpPort implements AutoCloseable {
   /** Without {@code tls} it speaks plain HTTP. Returns the port's number. */
   public int listen(InetSocketAddress address, @Nullable Supplier<SSLEngine> tls)
       throws IOException {
+    return bind(address, tls == null ? null : () -> new SslHandler(tls.get()));
+  }
+
+  /** Plain HTTP, or HTTPS for a client that asks for it. */
+  public int listenForEither(InetSocketAddress address, Supplier<SSLEngine> tls)
+      throws IOException {
+    return bind(address, () -> new TlsIfAsked(tls));
+  }
+
+  private int bind(InetSocketAddress address, @Nullable Supplier<ChannelHandler> tls)
+      throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)
@@ -150,9 +162,9 @@ public final class HttpPort implements AutoCloseable {
     workers.values().forEach(ThreadPoolExecutor::shutdownNow);
   }
 
-  private void admit(SocketChannel channel, @Nullable Supplier<SSLEngine> tls) {
+  private void admit(SocketChannel channel, @Nullable Supplier<ChannelHandler> tls) {
     if (tls != null) {
-      channel.pipeline().addLast(new SslHandler(tls.get()));
+      channel.pipeline().addLast(tls.get());
     }
     var limits =
         new HttpDecoderConfig()

@@ -24,6 +24,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
@@ -71,7 +72,7 @@ public final class Digests {
               bytes(rows(directory, Json.read(RowsRequest.class, body), keys(target)));
           case "/api/hashes" ->
               bytes(LongStream.of(Json.read(Ids.class, body).ids()).map(id -> hash(directory, id)));
-          case "/api/names" -> Json.write(names(directory, Json.read(Ids.class, body)));
+          case "/api/names" -> Json.write(names(directory, Json.read(Ids.class, body), _ -> true));
           default -> null;
         });
   }
@@ -168,11 +169,11 @@ public final class Digests {
     return pair.length == 0 ? Comparison.ABSENT : pair[1];
   }
 
-  private static Names names(Directory directory, Ids request) {
+  public static Names names(Directory directory, Ids request, Predicate<Entry> shown) {
     Map<String, String> dns = new HashMap<>();
     for (long id : request.ids()) {
       Entry entry = directory.get(id);
-      if (entry != null) {
+      if (entry != null && shown.test(entry)) {
         dns.put(Long.toString(id), entry.dn().toString());
       }
     }

@@ -72,7 +72,11 @@ public final class Metrics {
   private Metrics() {}
 
   public static String scrape(
-      Server server, Replicas replicas, ReadinessCheck readiness, BackgroundComparison watch) {
+      Server server,
+      Replicas replicas,
+      ReadinessCheck readiness,
+      BackgroundComparison watch,
+      long commandsWithSecret) {
     Metrics m = new Metrics();
     m.out.info("build", "The running version.", Labels.of("version", Replicas.VERSION));
     m.out.info("server", "This server's site.", siteLabel(replicas.self().site()));
@@ -97,6 +101,7 @@ public final class Metrics {
     } catch (HttpRefusal betweenRuns) {
       m.serving(false);
     }
+    m.value("secret_commands_total", commandsWithSecret, "Commands that used the cluster secret.");
     m.value("differing_entries", watch.differingEntries(), "Unequal despite equal changes.");
     m.value("compared_entries_total", watch.comparedEntries(), "Compared with a witness.");
     m.value(

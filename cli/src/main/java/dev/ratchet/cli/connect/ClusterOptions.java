@@ -1,8 +1,13 @@
 package dev.ratchet.cli.connect;
 
 import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.Invocation;
 import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.Messages.CommandSignIn;
 import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.admin.client.PersonProof;
+import dev.ratchet.admin.client.Proof;
+import dev.ratchet.admin.client.SecretProof;
 import dev.ratchet.admin.client.Survey;
 import dev.ratchet.lab.Lab;
 import dev.ratchet.peer.trust.Keyring;
@@ -59,6 +64,29 @@ public final class ClusterOptions {
       description = "How long to wait for a server's answer. Default: 5.")
   int timeoutSeconds = 5;
 
+  @Option(
+      names = "--as",
+      paramLabel = "NAME",
+      description = "Act as this person, a DN or a sign-in name, and read no cluster secret.")
+  @Nullable String person;
+
+  @Option(
+      names = "--password-file",
+      paramLabel = "FILE",
+      description = "Holds that person's password.")
+  @Nullable Path passwordFile;
+
+  @Option(
+      names = "--cluster-ca",
+      paramLabel = "FILE",
+      description =
+          "With --as, the authority of the servers' certificates. Default: ca.crt in the credentials.")
+  @Nullable Path authority;
+
+  private Invocation command = new Invocation("unnamed", "", "");
+  private @Nullable PersonProof signIn;
+  private @Nullable AdminClient client;
+
   /**
    * A client, and the servers to ask first.
    *
@@ -82,6 +110,9 @@ public final class ClusterOptions {
           }
         } catch (IOException nobodyAnswersYet) {
           // The last try reports it.
+          if (client.refusal().isPresent()) {
+            break;
+          }
         }
         LockSupport.parkNanos(POLL.toNanos());
       }
@@ -126,10 +157,12 @@ public final class ClusterOptions {
       if (contacts.isEmpty()) {
         throw new IOException("the lab is down; start it with 'ratchet lab up " + lab + "'");
       }
+    } else if (person != null && authority != null && !urls.isEmpty()) {
+      secret = authority.toAbsolutePath().resolveSibling("");
     } else if (secret == null || urls.isEmpty()) {
       if (config == null && !Files.exists(DEFAULT_CONFIG)) {
         throw new ConfigException(
-            "say which cluster: --lab DIR, --config FILE, or --url URL with --credentials DIR");
+            "say which cluster: --lab DIR, --config FILE, or --url URL with --credentials DIR or --cluster-ca FILE");
       }
       Config own = Config.load(config != null ? config : DEFAULT_CONFIG);
       secret = secret != null ? secret : own.credentials();
@@ -144,21 +177,62 @@ public final class ClusterOptions {
     if (!urls.isEmpty()) {
       contacts = urls.stream().map(ClusterOptions::contact).toList();
     }
-    if (Credential.isIn(secret)) {
+    Proof proof = proof(secret);
+    client =
+        client == null
+            ? new AdminClient(proof, patience(), System.err::println, command)
+            : client.with(proof);
+    return new Connection(client, secret, contacts, peers);
+  }
+
+  private Proof proof(Path directory) throws IOException {
+    if ((person == null) != (passwordFile == null) || (person == null && authority != null)) {
+      throw new ConfigException("give --as NAME together with the file of that person's password");
+    } else if (person != null && passwordFile != null) {
+      if (signIn == null) {
+        String password = Files.readString(passwordFile).lines().findFirst().orElse("");
+        signIn =
+            new PersonProof(
+                new CommandSignIn(person, password, command),
+                authority != null ? authority : directory.resolve(Credentials.TRUSTED));
+      }
+      return signIn;
+    } else if (Credential.isIn(directory)) {
       throw new ConfigException(
           "a read-only server's credentials cannot administer; run this on a full server");
     }
-    Keyring keyring = Credentials.load(secret);
-    return new Connection(
-        new AdminClient(() -> keyring, patience(), System.err::println, operator()),
-        secret,
-        contacts,
-        peers);
+    Keyring keyring = Credentials.load(directory);
+    return new SecretProof(() -> keyring);
+  }
+
+  public boolean actsAsPerson() {
+    return person != null;
+  }
+
+  /** Before the command runs. */
+  public void nameCommand(String name, String subject) throws IOException {
+    command = new Invocation(name, subject, operator());
+  }
+
+  /** Why the person's sign-in was refused, if it was. That is the cause of any later failure. */
+  public Optional<String> refusal() {
+    return client == null ? Optional.empty() : client.refusal();
+  }
+
+  /** A command may give up before it has asked for any change, and that is audited too. */
+  public void reportFailure() {
+    try {
+      if (client != null && command.mayChange()) {
+        client.reportFailure();
+      }
+    } catch (IOException goneOrOfAnEarlierRelease) {
+      // Each change that it did ask for has its own line.
+    }
   }
 
   /** The address of the server whose own credentials the command uses, if it uses a server's. */
   public Optional<String> ownerOfCredentials() {
-    return lab == null && credentials == null
+    return lab == null && credentials == null && (person == null || urls.isEmpty())
         ? Optional.of(Config.load(config != null ? config : DEFAULT_CONFIG).address())
         : Optional.empty();
   }
@@ -182,10 +256,12 @@ public final class ClusterOptions {
     return new Member(url, "", "", "", url);
   }
 
-  private static String localUrl(Config config) {
+  private String localUrl(Config config) {
     InetSocketAddress listen = config.listenAddress(Setting.ADMIN_LISTEN).orElseThrow();
     if (listen.getAddress().isAnyLocalAddress()) {
-      return "https://localhost:" + listen.getPort();
+      // A person checks the certificate's name, and one from another authority lacks localhost.
+      return "https://%s:%d"
+          .formatted(person == null ? "localhost" : config.host(), listen.getPort());
     }
     String scheme = listen.getAddress().isLoopbackAddress() ? "http://" : "https://";
     return scheme + config.text(Setting.ADMIN_LISTEN);

@@ -37,7 +37,10 @@ public final class RemoveCommand implements Callable<Integer> {
     ClusterReport cluster = via.target.connect().survey();
     List<ServerReport> dead = stillToRemove(cluster).stream().map(cluster::server).toList();
     for (ServerReport report : dead) {
-      if (report.answered() || report.hasOtherSecret() || report.linkedFrom(cluster.servers())) {
+      if (report.answered()
+          || report.hasOtherSecret()
+          || report.turnedAway()
+          || report.linkedFrom(cluster.servers())) {
         throw new IOException(
             report.server().name()
                 + " is still running, or its peers still have links to it; stop it first");

@@ -3,6 +3,7 @@ package dev.ratchet.cli.operator;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.SecretMessages.HeldSecrets;
+import dev.ratchet.admin.api.SecretMessages.Replacement;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.Rotation;
 import dev.ratchet.cli.connect.ClusterOptions;
@@ -114,12 +115,19 @@ public final class SecretCommand {
 
   /** The number of the newest secret that those servers may know. */
   static int newestKnownTo(ClusterOptions target, Set<String> servers) throws IOException {
-    return rotation(target, servers, _ -> {}).newestHeld();
+    ClusterOptions.Connection connection = target.connect();
+    return target.actsAsPerson()
+        ? Rotation.newestHeld(connection.client(), connection.known(), servers)
+        : rotation(target, servers, _ -> {}).newestHeld();
   }
 
   private static void replace(
       ClusterOptions target, Set<String> leftOut, @Nullable Path authority, boolean forRemoval)
       throws IOException {
+    if (target.actsAsPerson()) {
+      haveServerReplace(target.connect(), leftOut, forRemoval);
+      return;
+    }
     Path credentials = target.connect().credentials();
     if (target.ownerOfCredentials().filter(leftOut::contains).isPresent()) {
       throw new IOException(
@@ -131,15 +139,38 @@ public final class SecretCommand {
     System.out.printf(
         "The cluster now accepts only secret %d. Copy %s to wherever new servers and operators get theirs.%n",
         outcome.number(), credentials.resolve(Keyring.FILE_NAME).normalize());
+    printAway(outcome);
+    if (Files.exists(credentials.resolve("admin-password"))) {
+      System.out.println(
+          "The credentials hold admin-password too. If that password still works, change it.");
+    }
+  }
+
+  /** A person never sees the new secret. */
+  private static void haveServerReplace(
+      ClusterOptions.Connection connection, Set<String> leftOut, boolean forRemoval)
+      throws IOException {
+    Member server = connection.server(null);
+    Rotation.Outcome outcome =
+        connection
+            .client()
+            .post(
+                server.adminUrl(),
+                forRemoval ? "secret/after-removal" : "secret/replace",
+                new Replacement(List.copyOf(leftOut)),
+                Rotation.Outcome.class);
+    System.out.printf(
+        "The cluster now accepts only secret %d. Copy %s from %s to wherever new servers get theirs.%n",
+        outcome.number(), Keyring.FILE_NAME, Wording.safe(server.name()));
+    printAway(outcome);
+  }
+
+  private static void printAway(Rotation.Outcome outcome) {
     if (!outcome.away().isEmpty()) {
       System.out.println(
           "These did not answer, and accept the old secret until they are back in touch and get the new one by themselves: "
               + Wording.safe(
                   String.join(", ", outcome.away().stream().map(Member::name).toList())));
-    }
-    if (Files.exists(credentials.resolve("admin-password"))) {
-      System.out.println(
-          "The credentials hold admin-password too. If that password still works, change it.");
     }
   }
 
@@ -147,7 +178,7 @@ public final class SecretCommand {
       ClusterOptions target, Set<String> leftOut, Consumer<String> progress) throws IOException {
     ClusterOptions.Connection connection = target.connect();
     return new Rotation(
-        connection.credentials(), connection.known(), leftOut, target.patience(), progress);
+        connection.credentials(), connection.known(), leftOut, connection.client(), progress);
   }
 
   /** Without this, ending a secret that also signs for clients would end their renewals. */

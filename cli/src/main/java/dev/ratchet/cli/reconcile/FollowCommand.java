@@ -22,6 +22,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 
 /** {@code ratchet follow}. */
@@ -56,6 +58,19 @@ public final class FollowCommand implements Callable<Integer> {
   boolean acceptOpenAccess;
 
   private boolean hasCompared;
+
+  /** Here {@code --password-file} is the old server's, so a person's goes by another name. */
+  public static CommandSpec spec() {
+    CommandSpec spec = CommandSpec.forAnnotatedObject(new FollowCommand());
+    rename(spec, "--password-file", "--as-password-file");
+    rename(spec, OldServer.OWN_PASSWORD, "--password-file");
+    return spec;
+  }
+
+  private static void rename(CommandSpec spec, String from, String to) {
+    OptionSpec option = spec.findOption(from);
+    spec.remove(option).addOption(option.toBuilder().names(to).build());
+  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {

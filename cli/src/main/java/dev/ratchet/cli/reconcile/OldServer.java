@@ -15,6 +15,9 @@ final class OldServer {
   /** Long enough for a search that has no index. */
   private static final Duration ANSWER_LIMIT = Duration.ofMinutes(5);
 
+  /** {@link FollowCommand#spec} gives the option its real name. */
+  static final String OWN_PASSWORD = "--old-password-file";
+
   @Option(
       names = "--from",
       required = true,
@@ -29,11 +32,7 @@ final class OldServer {
       description = "An account that reads everything there, with passwords and without limits.")
   String bindDn = "";
 
-  @Option(
-      names = "--password-file",
-      required = true,
-      paramLabel = "FILE",
-      description = "Its password.")
+  @Option(names = OWN_PASSWORD, required = true, paramLabel = "FILE", description = "Its password.")
   Path passwordFile = Path.of("");
 
   @Option(

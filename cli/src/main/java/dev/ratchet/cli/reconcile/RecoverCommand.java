@@ -1,5 +1,6 @@
 package dev.ratchet.cli.reconcile;
 
+import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.cli.connect.ClusterOptions;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.cli.copy.BackupKey;
@@ -67,7 +68,10 @@ public final class RecoverCommand implements Callable<Integer> {
     try (Scratch scratch = Scratch.forBackup()) {
       Path unpacked = scratch.folder;
       try (BackupFile source = key.open(backup, scratch)) {
-        String cluster = Credentials.load(connection.credentials()).clusterId().toString();
+        String cluster =
+            server.target.actsAsPerson()
+                ? session.get("cluster-id", Note.class).message()
+                : Credentials.load(connection.credentials()).clusterId().toString();
         if (!source.manifest().cluster().equals(cluster)) {
           throw new IOException(backup + " is a backup of another cluster");
         }

@@ -81,6 +81,20 @@ public final class ConfigurationCheck {
     }
   }
 
+  /** Whether it makes a rule that a server of release 0.7.0 would store, and not obey. */
+  public static boolean needsSixthFormat(ParsedWrite update) {
+    for (Mod mod : update.mods()) {
+      if (mod.kind() != Mod.Kind.DELETE
+          && mod.attr().key().equals("ratchetrole")
+          && mod.values().stream()
+              .map(Role::named)
+              .anyMatch(it -> it != null && it.isOfCluster())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Attributes narrow only an editor, and members narrow every role but that of the owners. */
   private static void checkRole(@Nullable Entry rule, List<Mod> mods) throws Refusal {
     for (byte[] name : ModifiedValues.after(rule, Schema.standard().attr("ratchetRole"), mods)) {
@@ -93,6 +107,11 @@ public final class ConfigurationCheck {
           role != Role.GROUP_OWNER
               || ModifiedValues.after(rule, Types.MEMBER.attr(), mods).isEmpty(),
           "the role group-owner is for the owners of all groups in its scope, and takes no member");
+      require(
+          role == null
+              || !role.isOfCluster()
+              || ModifiedValues.after(rule, RuleLimit.SCOPE.attr(), mods).isEmpty(),
+          "the role " + role + " holds for the whole cluster, and takes no ratchetScope");
       // A rule that an earlier release stored can still gain and lose members.
       require(
           role != Role.READER

@@ -77,7 +77,7 @@ public final class AuditLog implements AutoCloseable {
     }
 
     private boolean isSignIn() {
-      return operation.equals("bind");
+      return operation.equals("bind") || operation.equals("secret");
     }
 
     private boolean isLasting() {

@@ -10,8 +10,9 @@ public record Rights(
   public boolean reads(Entry entry) {
     return administrator
         || (standing == Standing.GOOD
-            && entry.isWithin(EntryId.BASE)
-            && readRules.showEntry(entry, this));
+            && (entry.isWithin(EntryId.BASE)
+                ? readRules.showEntry(entry, this)
+                : grants.has(Role.AUDITOR) && entry.isWithin(EntryId.CONFIG)));
   }
 
   /** For an entry that passed {@link #reads(Entry)}. A secret needs a role too. */

@@ -27,7 +27,13 @@ public enum Role {
   /** A key reader that also sees the password hashes of entries that hold no role. */
   PASSWORD_READER("password-reader"),
   /** A reader that may also act for accounts, with their rights. */
-  PROXY("proxy");
+  PROXY("proxy"),
+  /** Runs the commands that show the cluster's health. */
+  MONITOR("monitor"),
+  /** A monitor that also drains, maintains, removes and readmits servers. */
+  OPERATOR("operator"),
+  /** Reads the history of changes, and the entries under cn=config. */
+  AUDITOR("auditor");
 
   /** Those whose holders see accounts on the help desk's page. */
   public static final Set<Role> OVER_ACCOUNTS =
@@ -37,6 +43,11 @@ public enum Role {
 
   Role(String text) {
     this.text = text;
+  }
+
+  /** Whether it is about the whole cluster, and gives no right over any entry of the base. */
+  public boolean isOfCluster() {
+    return this == MONITOR || this == OPERATOR || this == AUDITOR;
   }
 
   /** Whether it is a role for a program, and for no person. */

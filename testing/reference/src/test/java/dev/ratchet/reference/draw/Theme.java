@@ -31,6 +31,9 @@ enum Theme {
       "r MEMBER SCOPE +ratchetRole=help-desk",
       "r MEMBER SCOPE +ratchetRole=personnel",
       "r MEMBER +ratchetRole=password-reader",
+      "r MEMBER +ratchetRole=auditor",
+      "r MEMBER +ratchetRole=operator",
+      "r MEMBER +ratchetRole=monitor",
       "r +ratchetRole=group-owner",
       "r +ratchetRole=group-owner"),
   READ_RULES(

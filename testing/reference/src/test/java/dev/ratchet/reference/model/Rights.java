@@ -38,6 +38,11 @@ public final class Rights {
     return rules("password-reader").map(this::holds).reduce(Truth.NO, Truth::or);
   }
 
+  /** An auditor reads cn=config. Like a monitor and an operator, it gains no other right. */
+  public Truth audits() {
+    return rules("auditor").map(this::holds).reduce(Truth.NO, Truth::or);
+  }
+
   public Truth isAdministrator() {
     return rules("administrator")
         .filter(rule -> !view.hasHad(rule, Attribute.SCOPE))

@@ -21,7 +21,8 @@ final class Visibility {
       return Truth.YES;
     }
     boolean inConfig = Handles.isNumbered(entry) && view.tree.parent(entry).equals(Handles.CONFIG);
-    return administrator.or(inConfig ? Truth.NO : by(rulesOn(List.of()), entry));
+    return administrator.or(
+        inConfig ? new Rights(view, account).audits() : by(rulesOn(List.of()), entry));
   }
 
   Truth ofAttribute(String entry, Attribute attribute) {

@@ -19,6 +19,7 @@ import dev.ratchet.reference.server.Requests;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** People sign in, and see by search, filters and the feed just what the rules show them. */
 public final class Readers implements Route {
@@ -42,9 +43,9 @@ public final class Readers implements Route {
     try (Client client = Client.as(reader, view, sight.uuids(), sight.server())) {
       List<Entry> entries =
           List.copyOf(client.search(Tree.BASE_DN, sight.narrow(Client.ANY), "*", "+"));
-      List<String> faults = new Expected(view, reader).faultsOf(sight.uuids().lines(entries));
+      List<Entry> all = Stream.concat(entries.stream(), configuration(client).stream()).toList();
       Mismatch.requireNone(
-          "reader " + reader, faults.stream().filter(fault -> !isOfConfig(view, fault)).toList());
+          "reader " + reader, new Expected(view, reader).faultsOf(sight.uuids().lines(all)));
       Sight own =
           new Sight(sight.name(), sight.server(), client, sight.model(), sight.uuids(), entries);
       filters.learn(sight.inBase());
@@ -69,8 +70,14 @@ public final class Readers implements Route {
     }
   }
 
-  /** The search was of the base alone. */
-  private static boolean isOfConfig(View view, String fault) {
-    return fault.startsWith("lacks") && view.tree.dn(fault.split(" ", 3)[1]).endsWith("cn=config");
+  private static List<Entry> configuration(Client client) throws LDAPException {
+    try {
+      return List.copyOf(client.search("cn=config", Client.ANY, "*", "+"));
+    } catch (LDAPException e) {
+      if (e.getResultCode().equals(ResultCode.NO_SUCH_OBJECT)) {
+        return List.of();
+      }
+      throw e;
+    }
   }
 }

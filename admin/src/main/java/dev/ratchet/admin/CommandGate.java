@@ -1,0 +1,107 @@
+package dev.ratchet.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.admin.api.ClusterAccess;
+import dev.ratchet.admin.api.Messages.Person;
+import dev.ratchet.admin.console.AdminSessions;
+import dev.ratchet.admin.console.CommandAudit;
+import dev.ratchet.admin.console.CommandRights;
+import dev.ratchet.admin.console.CommandTickets;
+import dev.ratchet.admin.http.AdminRequest;
+import dev.ratchet.admin.http.HttpRefusal;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.util.Set;
+
+/** Every request of a command passes here: it is held against the person's roles, and audited. */
+record CommandGate(AdminSessions sessions, CommandTickets tickets, CommandAudit audit) {
+  private static final int LONGEST_TEXT = 256;
+
+  /** Any other POST changes something. */
+  private static final Set<String> CHANGE_NOTHING =
+      Set.of(
+          "/api/lacking",
+          "/api/rows",
+          "/api/hashes",
+          "/api/names",
+          "/api/revert-rehearsal",
+          "/api/recover/survey",
+          "/api/follow/plan",
+          "/api/follow/changes",
+          "/api/maintenance",
+          "/api/maintenance/end");
+
+  interface Answer {
+    Object make() throws IOException;
+  }
+
+  Object pass(AdminRequest request, Answer answer) throws IOException {
+    String client = request.client().address();
+    if (!request.ticket().isEmpty()) {
+      Person person = tickets.judge(request);
+      if (!CommandRights.allowRoute(person.roles(), request.route())) {
+        audit.command(
+            client,
+            person.dn(),
+            ResultCode.INSUFFICIENT_ACCESS_RIGHTS,
+            words(request),
+            asked(request));
+        throw new HttpRefusal(403, person.dn() + " has no role for this, or can no longer sign in");
+      }
+      return audited(request, person.dn(), "", answer);
+    } else if (!sessions.holdsSecret(request) || isOfServer(request)) {
+      return answer.make();
+    }
+    String actor = "operator:" + ServedDirectory.operatorOf(request);
+    // A command of release 0.7.0 neither names itself nor says when it begins.
+    if (!request.header(ClusterAccess.BEGINS_HEADER).isEmpty()
+        || (request.header(ClusterAccess.COMMAND_HEADER).isEmpty() && changes(request))) {
+      audit.secretUsed(client, actor, words(request));
+    }
+    return audited(request, actor, "; with the cluster secret", answer);
+  }
+
+  private static boolean isOfServer(AdminRequest request) {
+    return request.header(ClusterAccess.OPERATOR_HEADER).isEmpty()
+        && (!changes(request) || CommandRights.isOfServers(request.route()));
+  }
+
+  private Object audited(AdminRequest request, String actor, String mark, Answer answer)
+      throws IOException {
+    if (!changes(request)) {
+      return answer.make();
+    }
+    boolean failed = request.path().equals("/api/command/failed");
+    ResultCode result = ResultCode.UNWILLING_TO_PERFORM;
+    try {
+      Object made = answer.make();
+      result = failed ? result : ResultCode.SUCCESS;
+      return made;
+    } finally {
+      String note = failed ? "it failed, or was refused" : asked(request);
+      audit.command(request.client().address(), actor, result, words(request), note + mark);
+    }
+  }
+
+  private static boolean changes(AdminRequest request) {
+    return request.route().startsWith("POST ") && !CHANGE_NOTHING.contains(request.path());
+  }
+
+  /** The command says these itself, so a line also has what was {@link #asked}. */
+  private static String words(AdminRequest request) {
+    String words = URLDecoder.decode(request.header(ClusterAccess.COMMAND_HEADER), UTF_8);
+    return words.isEmpty() ? "unnamed" : clipped(words);
+  }
+
+  private static String asked(AdminRequest request) {
+    String readOnly = request.header(ClusterAccess.READ_ONLY_HEADER);
+    return clipped(request.head().uri())
+        + (readOnly.isEmpty() ? "" : " on the read-only server " + clipped(readOnly));
+  }
+
+  private static String clipped(String text) {
+    return text.substring(0, Math.min(text.length(), LONGEST_TEXT));
+  }
+}

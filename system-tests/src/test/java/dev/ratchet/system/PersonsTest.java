@@ -1,0 +1,220 @@
+package dev.ratchet.system;
+
+import static dev.ratchet.system.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.ratchet.admin.api.Invocation;
+import dev.ratchet.admin.api.Messages.CommandSignIn;
+import dev.ratchet.admin.api.Messages.Person;
+import dev.ratchet.admin.api.Messages.Ticket;
+import dev.ratchet.admin.api.SecretMessages.Replacement;
+import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.admin.client.PersonProof;
+import dev.ratchet.lab.LabServer;
+import dev.ratchet.peer.trust.Keyring;
+import dev.ratchet.security.policy.Role;
+import dev.ratchet.server.setup.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commands that act as a person, on a machine that has no cluster secret. */
+class PersonsTest {
+  @TempDir Path home;
+
+  @Test
+  void eachRoleRunsItsOwnCommandsUnderItsOwnName() throws IOException {
+    try (Cluster cluster = clusterWithRoles()) {
+      as(cluster, "monitor", "s0", "status").ok();
+      as(cluster, "monitor", "s0", "verify").ok();
+      as(cluster, "monitor", "s0", "drain", "s1").failsWith("may not run");
+      as(cluster, "monitor", "s0", "history", "--since", "2000-01-01T00:00:00Z")
+          .failsWith("may not run");
+      as(cluster, "operator", "s0", "export").failsWith("may not run");
+      as(cluster, "operator", "s0", "drain", "s1", "--notice", 0).ok();
+      as(cluster, "operator", "s0", "drain", "--end").ok();
+      as(cluster, "operator", "s0", "remove", "s2").failsWith("still running");
+      as(cluster, "auditor", "s0", "status").failsWith("may not run");
+      assertThat(as(cluster, "auditor", "s0", "history", "--since", "2000-01-01T00:00:00Z").ok())
+          .contains("add " + dn("monitor"), "ratchetRole: operator")
+          .doesNotContain("{ARGON2}", "555-0100");
+      assertThat(as(cluster, "administrator", "s0", "history", dn("monitor")).ok())
+          .contains("555-0100");
+      as(cluster, "administrator", "s0", "group", "add", "night").ok();
+
+      assertThat(lines(cluster))
+          .anyMatch(line -> isCommand(line, "monitor", 50, "drain s1"))
+          .anyMatch(line -> isCommand(line, "operator", 0, "drain s1"))
+          .anyMatch(line -> isCommand(line, "operator", 53, "remove s2"))
+          .anyMatch(line -> isCommand(line, "administrator", 0, "group add night"))
+          .noneMatch(line -> line.contains("cluster secret") || line.contains("-password"));
+      assertThat(cluster.metrics("s0")).contains("\nratchet_secret_commands_total 0.0\n");
+
+      Files.writeString(home.resolve("monitor"), "monitor-password\n");
+      cluster
+          .ratchet("status", "--as", dn("monitor"), "--password-file", home.resolve("monitor"))
+          .ok();
+      cluster.ratchet("status").ok();
+      assertThat(cluster.metrics("s0")).contains("\nratchet_secret_commands_total 1.0\n");
+      assertThat(lines(cluster)).anyMatch(line -> line.contains("status; with the cluster secret"));
+
+      // The name that a command gives itself opens no route.
+      AdminClient posing =
+          new AdminClient(
+              new PersonProof(
+                  new CommandSignIn(
+                      "operator", "operator-password", new Invocation("status", "", "")),
+                  cluster.lab().credentials().resolve("ca.crt")),
+              Cluster.PATIENCE,
+              _ -> {},
+              Invocation.NONE);
+      String url = cluster.lab().server("s0").consoleUrl();
+      for (String path :
+          List.of("export", "backup", "entry?dn=", "history?by=x", "desk/accounts?text=a")) {
+        assertThatIOException()
+            .isThrownBy(() -> posing.bytes(url, path, null))
+            .withMessageContaining("has no role");
+      }
+      for (String path : List.of("secret", "secret/replace", "certificate", "change", "reopen")) {
+        assertThatIOException()
+            .isThrownBy(() -> posing.bytes(url, path, ""))
+            .withMessageContaining("has no role");
+      }
+      assertThatIOException()
+          .isThrownBy(() ->
+              posing.bytes(
+                  url,
+                  "secret/after-removal",
+                  new Replacement(List.of(cluster.lab().server("s1").peerAddress()))))
+          .withMessageContaining("has not heard of the removal");
+
+      // What a server at its gate asks of a peer.
+      Keyring before = Credentials.load(cluster.lab().credentials());
+      AdminClient peer = new AdminClient(() -> before, Cluster.PATIENCE);
+      var signIn =
+          new CommandSignIn("monitor", "monitor-password", new Invocation("status", "", ""));
+      Ticket ticket = peer.post(url, "voucher/command", signIn, Ticket.class);
+      assertThat(peer.post(url, "voucher/ticket", ticket, Person.class))
+          .isEqualTo(new Person(dn("monitor"), List.of(Role.MONITOR)));
+
+      cluster.lab("stop", "s2").ok();
+      eventually(() -> as(cluster, "operator", "s0", "remove", "s2").ok());
+      assertThat(Credentials.load(cluster.lab().credentials()).secrets())
+          .doesNotContain(before.inUse());
+      // Its ticket was sealed under the old secret, so it signs in again.
+      assertThat(posing.bytes(url, "status", null)).isNotEmpty();
+      as(cluster, "operator", "s0", "readmit", "s2").ok();
+    }
+  }
+
+  @Test
+  void aRevertedServerRefusesADisabledOperatorAndAStrangerGetsNoPassword() throws IOException {
+    try (Cluster cluster = clusterWithRoles()) {
+      Programs.ratchet("certificate", "--new-authority", "--authority", home.resolve("other")).ok();
+      Files.writeString(home.resolve("operator"), "operator-password");
+      cluster
+          .ratchet(
+              "status",
+              "--as",
+              "operator",
+              "--password-file",
+              home.resolve("operator"),
+              "--cluster-ca",
+              home.resolve("other/ca.crt"))
+          .failsWith("certif");
+      assertThat(lines(cluster)).noneMatch(line -> line.contains("\"actor\":\"" + dn("operator")));
+
+      as(cluster, "operator", "s1", "status").ok();
+      cluster.lab().snapshot("s1", "before");
+      String disable = "dn: %s\nchangetype: modify\nadd: nsAccountLock\nnsAccountLock: TRUE\n";
+      Cluster.onceTaken(() -> cluster.modify("s0", disable.formatted(dn("operator")))).ok();
+      cluster.lab("partition", "s1", "s0,s2").ok();
+      cluster.lab().revert("s1", "before", false);
+      eventually(() -> as(cluster, "operator", "s1", "status").failsWith("its entries may be old"));
+      cluster.ratchet("open-for-reads", "--server", "s1").ok();
+      as(cluster, "operator", "s1", "status").failsWith("its entries may be old");
+      assertThat(lines(cluster))
+          .anyMatch(line ->
+              line.contains("open-for-reads; /api/open-for-reads; with the cluster secret"));
+
+      cluster.lab("heal").ok();
+      eventually(() -> as(cluster, "operator", "s1", "drain", "s0").failsWith("cannot sign in"));
+      assertThat(lines(cluster)).anyMatch(line -> isCommand(line, "operator", 49, "drain s0"));
+    }
+  }
+
+  private static Cluster clusterWithRoles() throws IOException {
+    Cluster cluster = Cluster.up();
+    StringBuilder ldif =
+        new StringBuilder(
+            "dn: cn=phones,cn=config\nchangetype: add\nobjectClass: ratchetReadRule\nratchetAttribute: homePhone\n\n");
+    for (String role : List.of("monitor", "operator", "auditor", "administrator")) {
+      ldif.append(
+          """
+          dn: %2$s
+          changetype: add
+          objectClass: inetOrgPerson
+          cn: %1$s
+          sn: %1$s
+          homePhone: 555-0100
+          userPassword: %1$s-password
+
+          dn: cn=%1$s,cn=config
+          changetype: add
+          objectClass: ratchetAccessRule
+          ratchetRole: %1$s
+          member: %2$s
+
+          """
+              .formatted(role, dn(role)));
+    }
+    for (String record : ldif.toString().split("\n\n", 0)) {
+      Cluster.onceTaken(() -> cluster.modify("s0", record + "\n")).ok();
+    }
+    return cluster;
+  }
+
+  private Outcome as(Cluster cluster, String name, String server, Object... command)
+      throws IOException {
+    Path password = Files.writeString(home.resolve(name), name + "-password");
+    Path authority =
+        Files.write(
+            home.resolve("ca.crt"),
+            Files.readAllBytes(cluster.lab().credentials().resolve("ca.crt")));
+    return Programs.ratchet(
+        Cluster.join(
+            List.of(command),
+            "--url",
+            cluster.lab().server(server).consoleUrl(),
+            "--cluster-ca",
+            authority,
+            "--as",
+            name,
+            "--password-file",
+            password));
+  }
+
+  private static String dn(String name) {
+    return "uid=" + name + "," + Cluster.BASE;
+  }
+
+  private static boolean isCommand(String line, String name, int result, String words) {
+    return line.contains("\"operation\":\"command\"")
+        && line.contains("\"actor\":\"" + dn(name))
+        && line.contains("\"result\":" + result + ",\"detail\":\"" + words);
+  }
+
+  private static List<String> lines(Cluster cluster) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (LabServer server : cluster.lab().servers()) {
+      Path log = server.config().resolveSibling("audit.log");
+      lines.addAll(Files.exists(log) ? Files.readAllLines(log) : List.of());
+    }
+    return lines;
+  }
+}
