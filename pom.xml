@@ -25,6 +25,7 @@
     <module>transfer</module>
     <module>server</module>
     <module>readonly</module>
+    <module>archive</module>
     <module>client</module>
     <module>lab</module>
     <module>bench</module>

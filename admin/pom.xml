@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>dev.ratchet</groupId>
+      <artifactId>ratchet-archive</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ratchet</groupId>
       <artifactId>ratchet-reconcile</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -208,6 +208,20 @@ groups:
         annotations:
           summary: "The read-only server {{ $labels.instance }} is cut off or far behind."
           action: Check its line and its log. It signs in its own people until its offline-limit.
+      - alert: RatchetArchiveBehind
+        # A server that is cut off does not hear the archive's reports, so one that does is enough.
+        expr: max(ratchet_archive_behind) == 1 and time() - max(ratchet_archive_in_step_timestamp_seconds) > 60
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The archive is stopped or behind, so the latest writes could not be restored.
+          action: "See its log. If it is gone for good, run `ratchet archive --retire`."
+      - alert: RatchetArchiveGap
+        expr: max(ratchet_archive_gap) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: The archive has had a gap within the last day.
+          action: Its log says why, and which moments it cannot restore.
       - alert: RatchetReidentified
         # By the server's own clock, which a memory snapshot takes back too.
         expr: ratchet_clock_seconds - ratchet_identity_changed_timestamp_seconds < 600 or changes(ratchet_identity_changed_timestamp_seconds[10m]) > 0

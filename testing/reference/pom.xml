@@ -27,6 +27,12 @@
     </dependency>
     <dependency>
       <groupId>dev.ratchet</groupId>
+      <artifactId>ratchet-archive</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.ratchet</groupId>
       <artifactId>ratchet-reconcile</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -221,3 +221,25 @@ tests:
         eval_time: 20m
         exp_samples:
           - { labels: '{alertname="RatchetSecretUsed", severity="warning", instance="a1"}', value: 1 }
+  - name: an archive that has stopped after a gap warns of both
+    interval: 1m
+    input_series:
+      - { series: 'ratchet_archive_behind{job="ratchet", instance="a1"}', values: 1+0x200 }
+      - { series: 'ratchet_archive_gap{job="ratchet", instance="a1"}', values: 1+0x200 }
+      - { series: 'ratchet_archive_in_step_timestamp_seconds{job="ratchet", instance="a1"}', values: 1+0x200 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="RatchetArchiveBehind", severity="warning"}', value: 1 }
+          - { labels: '{alertname="RatchetArchiveGap", severity="warning"}', value: 1 }
+  - name: a server that does not hear the archive's reports is no alert of the archive's
+    interval: 1m
+    input_series:
+      - { series: 'ratchet_archive_behind{job="ratchet", instance="a1"}', values: 1+0x200 }
+      - { series: 'ratchet_archive_in_step_timestamp_seconds{job="ratchet", instance="a1"}', values: 1+0x200 }
+      - { series: 'ratchet_archive_in_step_timestamp_seconds{job="ratchet", instance="b1"}', values: 0+60x200 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples: []

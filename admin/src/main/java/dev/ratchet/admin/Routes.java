@@ -1,5 +1,6 @@
 package dev.ratchet.admin;
 
+import dev.ratchet.admin.copy.ArchiveSupply;
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Messages.Change;
@@ -282,8 +283,11 @@ final class Routes implements HttpPort.Handler {
               digests.answer(directory, request.head().uri(), request.content()).orElseThrow());
       case "GET /api/backup" -> {
         replicas.requirePastGate();
-        yield Copies.backup(server, beginCopy("backup", request));
+        yield Copies.backup(server, beginCopy("backup", request), request.text("history").equals("yes"));
       }
+      case "POST /api/archive/standing" -> new ArchiveSupply(server, replicas).standing(request);
+      case "POST /api/archive/changes" -> new ArchiveSupply(server, replicas).changes(request);
+      case "POST /api/archive/retire" -> new ArchiveSupply(server, replicas).retire();
       case "GET /api/export" ->
           Copies.export(
               server,

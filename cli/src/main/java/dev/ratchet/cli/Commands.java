@@ -1,5 +1,6 @@
 package dev.ratchet.cli;
 
+import dev.ratchet.cli.copy.ArchiveCommand;
 import dev.ratchet.bench.command.BenchCommand;
 import dev.ratchet.bench.command.DemoCommand;
 import dev.ratchet.cli.copy.BackupCommand;
@@ -70,7 +71,8 @@ final class Commands {
           "token",
           "backup",
           "backup-key",
-          "restore",
+"archive",
+"restore",
           "export",
           "follow",
           "lab",
@@ -110,7 +112,8 @@ final class Commands {
       case "token" -> new TokenCommand();
       case "backup" -> new BackupCommand();
       case "backup-key" -> new BackupKeyCommand();
-      case "restore" -> new RestoreCommand();
+      case "archive" -> new ArchiveCommand();
+ case "restore" -> new RestoreCommand();
       case "export" -> new ExportCommand();
       case "follow" -> FollowCommand.spec();
       case "lab" -> new LabCommand();

@@ -110,7 +110,11 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Where a keeper has the history. It lies beside the states, so that it outlasts a re-seed. */
   public Path history() {
-    return root.path().resolve("history");
+    return historyIn(root.path());
+  }
+
+  public static Path historyIn(Path place) {
+    return place.resolve("history");
   }
 
   /** Where such files lie until they are all here. The folder may not exist yet. */

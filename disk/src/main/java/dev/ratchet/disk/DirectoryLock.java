@@ -36,6 +36,10 @@ public final class DirectoryLock {
         "another restore is running in " + folder.getParent());
   }
 
+  public static Closeable forArchive(Path folder) throws IOException {
+    return take(FileChannel.open(folder.resolve(FILE), CREATE, WRITE), false, "another archive is running in " + folder);
+  }
+
   /** Writes nothing. A backup, or a state that was set aside, has no lock to take. */
   public static Closeable forReading(Path place) throws IOException {
     Path file = place.resolve(FILE);

@@ -100,7 +100,7 @@ public final class DurableFiles {
     }
   }
 
-  static int checksum(byte[] bytes, int offset, int length) {
+  public static int checksum(byte[] bytes, int offset, int length) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, offset, length);
     return (int) crc.getValue();

@@ -1,5 +1,6 @@
 package dev.ratchet.history;
 
+import org.rocksdb.Checkpoint;
 import dev.ratchet.store.StoreClosedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -156,6 +157,15 @@ final class HistoryFiles implements AutoCloseable {
             return true;
           }
         });
+  }
+
+  void checkpoint(Path newFolder) {
+    var _ = whileOpen(() -> {
+      try (Checkpoint checkpoint = Checkpoint.create(db)) {
+        checkpoint.createCheckpoint(newFolder.toString());
+        return true;
+      }
+    });
   }
 
   long bytesBetween(byte[] from, byte[] to) {

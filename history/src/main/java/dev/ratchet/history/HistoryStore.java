@@ -340,6 +340,11 @@ public final class HistoryStore implements AutoCloseable {
     return early;
   }
 
+  /** Links a consistent copy into a new folder. */
+  public void checkpoint(Path newFolder) {
+    files.checkpoint(newFolder);
+  }
+
   /** About how much disk the events take. */
   public synchronized long bytes() {
     return periods.isEmpty() ? 0 : files.bytesBetween(EventKeys.start(periods.first()), STATE);

@@ -194,6 +194,10 @@ public final class Server implements ServerProcess {
     return supervisor.run().filter(Run::serving).flatMap(Run::writer);
   }
 
+  public Optional<ServingParts> servingParts() {
+    return supervisor.run().filter(Run::serving).map(run -> new ServingParts(this, run));
+  }
+
   public Optional<HistoryService> history() {
     return supervisor.run().flatMap(Run::history);
   }

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** A serving run, as a {@link FollowerService} sees it. Any thread. */
+/** A serving run, as those who read its journal from outside see it. Any thread. */
 public final class ServingParts {
   private final Server server;
   private final Run run;

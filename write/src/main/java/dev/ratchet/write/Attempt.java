@@ -302,7 +302,7 @@ final class Attempt implements Write {
       }
     }
     preRead = job.options().preRead() ? before : null;
-    byte[] payload = encode(ops, stamp.timeMillis() - date);
+    byte[] payload = encode(ops, stamp.timeMillis() - date, writer.noteDate(stamp.timeMillis(), draft.format()));
     Invariant.check(Payload.format(payload) <= draft.format(), "every server can read a change");
     job.guard().confirm();
     if (number != Draft.NO_ID) {
@@ -391,7 +391,7 @@ final class Attempt implements Write {
     return placesFound;
   }
 
-  private byte[] encode(List<Op> ops, long waitedMillis) throws Refusal {
+  private byte[] encode(List<Op> ops, long waitedMillis, long leadMillis) throws Refusal {
     if (ChangeSize.parts(ops) <= ChangeSize.MAX_PARTS) {
       Author author =
           new Author(job.guard().author(), job.guard().proxy(), job.options().command());
@@ -405,7 +405,7 @@ final class Attempt implements Write {
                   waitedMillis,
                   job.wholeSets(),
                   job.options().requester().forwardId(),
-                  kept));
+                  kept, leadMillis));
       if (payload.length <= ChangeSize.MAX_BYTES) {
         return payload;
       }

@@ -1,5 +1,7 @@
 package dev.ratchet.write;
 
+import dev.ratchet.model.Format;
+import dev.ratchet.state.change.Provenance;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.dynamic.DynamicGroups;
@@ -78,7 +80,8 @@ public final class Writer implements AutoCloseable {
 
   private final ExecutorService retryThreads;
   private final AtomicInteger unfinished = new AtomicInteger();
-  private long trimAtUsn;
+  private long latestDate;
+ private long trimAtUsn;
   private long trimAtBytes;
   private volatile boolean refusing;
   private volatile String serverName = "";
@@ -175,7 +178,8 @@ public final class Writer implements AutoCloseable {
   /** The core calls this on the replica's thread for each change that enters the unapplied tail. */
   public void journaled(long usn, Change change) {
     if (!change.control()) {
-      chores.repairs.journaled(usn, change);
+      latestDate = Math.max(latestDate, change.stamp().timeMillis());
+ chores.repairs.journaled(usn, change);
       pauses.changeMadeAt(change.stamp().timeMillis());
       lateWrites.journaled(usn, change);
       rivals.journaled(change, replica.timeMillis());
@@ -283,6 +287,12 @@ public final class Writer implements AutoCloseable {
 
   UndecidedWrites undecided() {
     return undecided;
+  }
+
+  /** Returns the {@link Provenance#leadMillis} of a write of that date. For the replica's thread. */
+  long noteDate(long millis, int format) {
+    latestDate = Math.max(latestDate, millis);
+    return format >= Format.SIXTH ? latestDate - millis : 0;
   }
 
   void stamped(long usn) {

@@ -1,5 +1,6 @@
 package dev.ratchet.admin.copy;
 
+import dev.ratchet.disk.DataDirectory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
@@ -36,7 +37,7 @@ public final class Copies {
 
   private Copies() {}
 
-  public static Reply backup(Server server, List<String> lackingSites) {
+  public static Reply backup(Server server, List<String> lackingSites, boolean withHistory) {
     var manifest =
         new BackupFile.Manifest(
             server.secret().clusterId().toString(),
@@ -45,9 +46,7 @@ public final class Copies {
             lackingSites);
     return stream(
         server,
-        lackingSites,
-        Reply.BINARY,
-        (checkpoint, sink) -> BackupFile.write(manifest, checkpoint, sink::open));
+        lackingSites, withHistory, Reply.BINARY, (checkpoint, sink) -> BackupFile.write(manifest, checkpoint, sink::open));
   }
 
   /** Compressing costs less than sending all of the text in small chunks, even on one machine. */
@@ -56,8 +55,7 @@ public final class Copies {
     long now = server.handle().orElseThrow(HttpRefusal::notServing).timeMillis();
     return stream(
         server,
-        lackingSites,
-        compressed ? ClusterAccess.ZSTD : Reply.BINARY,
+        lackingSites, /* withHistory= */ false, compressed ? ClusterAccess.ZSTD : Reply.BINARY,
         (checkpoint, sink) -> {
           OutputStream out = sink.open(Reply.UNKNOWN_LENGTH);
           if (compressed) {
@@ -94,7 +92,7 @@ public final class Copies {
   }
 
   /** The server's next start sweeps away a checkpoint of this name that a crash has left. */
-  private static Reply stream(Server server, List<String> lackingSites, String type, Use use) {
+  private static Reply stream(Server server, List<String> lackingSites, boolean withHistory, String type, Use use) {
     if (!server.serving()) {
       throw HttpRefusal.notServing();
     }
@@ -107,7 +105,12 @@ public final class Copies {
         sink -> {
           Path checkpoint = server.config().data().resolve("tmp-" + UUID.randomUUID());
           try {
-            server.checkpoint(checkpoint).join();
+            if (withHistory) {
+  // First, so that it has no change that the journal lacks.
+  DataDirectory.createPrivate(checkpoint);
+  server.history().orElseThrow(HttpRefusal::notServing).checkpoint(DataDirectory.historyIn(checkpoint));
+}
+server.checkpoint(checkpoint).join();
             use.of(checkpoint, sink);
           } catch (CompletionException e) {
             throw e.getCause() instanceof UncheckedIOException failure

@@ -1,5 +1,6 @@
 package dev.ratchet.admin.status;
 
+import dev.ratchet.archive.wire.ArchiveMarks;
 import static java.util.Map.entry;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -94,6 +95,10 @@ public final class Metrics {
       m.replica(status);
       m.reach(status.inSite(), status.lastUsn());
       m.links(status, server.traffic());
+      ArchiveMarks archive = replicas.archive();
+      m.value("archive_behind", archive.isBehind() ? 1 : 0, "Whether the archive is over a minute behind.");
+      m.value("archive_gap", archive.hasRecentGap() ? 1 : 0, "Whether it has had a gap within a day.");
+      m.value("archive_in_step_timestamp_seconds", archive.inStepMillis() / 1000, "When it last reported having every write, or 0.");
       m.value(
           "removed_servers_with_secret",
           replicas.removedWithSecret().size(),

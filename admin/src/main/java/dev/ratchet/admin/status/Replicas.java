@@ -1,5 +1,6 @@
 package dev.ratchet.admin.status;
 
+import dev.ratchet.archive.wire.ArchiveMarks;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.Event;
 import dev.ratchet.admin.api.Messages.Events;
@@ -149,8 +150,7 @@ public final class Replicas {
     ReplicaStatus status;
     List<String> removed;
     List<Member> everyone;
-    ServerReport.Downtime downtime;
-    try {
+    ServerReport.Downtime downtime; ArchiveMarks archive; try { archive = archive();
       status = status();
       removed = removedWithSecret();
       everyone = possibleCertificateOwners();
@@ -207,7 +207,7 @@ public final class Replicas {
         status.waitingFor(),
         nextStep,
         raised,
-        warnings(status),
+        warnings(status, archive),
         status.links().stream()
             .map(
                 l -> new ServerReport.Link(l.address(), l.pulling(), l.supplying(), l.lagChanges()))
@@ -235,12 +235,15 @@ public final class Replicas {
         : List.of();
   }
 
-  private List<String> warnings(ReplicaStatus status) {
+  ArchiveMarks archive() { return ask(ArchiveMarks::of); }
+
+ private List<String> warnings(ReplicaStatus status, ArchiveMarks archive) {
     List<String> warnings =
         new ArrayList<>(server.hasTokenSource() ? List.of() : List.of(NO_TOKEN));
     warnings.addAll(status.warnings());
     warnings.addAll(server.clusterSettings().faults());
-    warnings.add(syslogTrouble);
+    warnings.addAll(archive.warnings());
+ warnings.add(syslogTrouble);
     warnings.add(StartUpCache.warning());
     warnings.removeIf(String::isEmpty);
     return warnings;

@@ -1,5 +1,7 @@
 package dev.ratchet.cli.copy;
 
+import dev.ratchet.archive.folder.Encryption;
+import dev.ratchet.transfer.backup.Output;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.platform.Wording;
@@ -64,8 +66,8 @@ public final class BackupCommand implements Callable<Integer> {
           "--keep needs a number above 0, and a directory in place of FILE");
     }
     OneServer.Session session = server.connectToMostVoters();
-    OpenPgp.Content plain = out -> download(session, out);
-    OpenPgp.Content content = publicKeys.isEmpty() ? plain : OpenPgp.encrypted(plain, publicKeys);
+    Encryption.Content plain = out -> download(session, out);
+    Encryption.Content content = publicKeys.isEmpty() ? plain : OpenPgp.encrypted(plain, publicKeys);
     if (target.toString().equals("-")) {
       content.writeTo(
           new FileOutputStream(FileDescriptor.out)); // System.out would hide a full disk.

@@ -1,5 +1,8 @@
 package dev.ratchet.cli.copy;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import dev.ratchet.archive.restore.Moment;
 import dev.ratchet.server.setup.Scratch;
 import dev.ratchet.transfer.backup.BackupFile;
 import java.io.IOException;
@@ -14,8 +17,10 @@ public final class BackupKey {
   @Option(
       names = "--key",
       paramLabel = "FILE",
-      description = "The secret key, if the backup is encrypted.")
+      description = "The secret key, if the backup or archive is encrypted.")
   @Nullable Path secret;
+
+ private OpenPgp.@Nullable SecretKeys keys;
 
   /** For a command that has no {@link Scratch} of its own. */
   BackupFile open(Path file) throws IOException {
@@ -35,15 +40,28 @@ public final class BackupKey {
     if (!OpenPgp.isMessage(file)) {
       return BackupFile.open(file);
     }
+    
+    Path plain = scratch.folder.resolve("decrypted");
+    try (OutputStream out = Files.newOutputStream(plain)) {
+      keysFor(file).decrypt(file, out);
+      return BackupFile.open(file, plain);
+    } finally {
+      Files.deleteIfExists(plain); } }
+
+  /** For the changes in an archive's folder. */
+  Moment.Key forChangesIn(Path folder) {
+    return message -> {
+      ByteArrayOutputStream plain = new ByteArrayOutputStream();
+      keysFor(folder).decrypt(new ByteArrayInputStream(message), folder, plain);
+      return plain.toByteArray();
+    };
+  }
+
+  private OpenPgp.SecretKeys keysFor(Path file) throws IOException {
     if (secret == null) {
       throw new IOException(file + " is encrypted; give its secret key with --key");
     }
-    Path plain = scratch.folder.resolve("decrypted");
-    try (OutputStream out = Files.newOutputStream(plain)) {
-      OpenPgp.decrypt(file, secret, out);
-      return BackupFile.open(file, plain);
-    } finally {
-      Files.deleteIfExists(plain);
-    }
+    keys = keys == null ? new OpenPgp.SecretKeys(secret) : keys;
+    return keys;
   }
 }

@@ -1,5 +1,6 @@
 package dev.ratchet.cli.copy;
 
+import dev.ratchet.transfer.backup.Output;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;

@@ -1,5 +1,6 @@
 package dev.ratchet.cli.copy;
 
+import dev.ratchet.transfer.backup.Output;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.disk.DirectoryLock;
 import dev.ratchet.interop.exporting.ExportWarning;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "export",
     description =
-        "Write the directory as LDIF, as of one instant, from a server, a backup or files.")
+        "Write the directory as LDIF, as of one instant, from a server, a backup, an archive or files.")
 public final class ExportCommand implements Callable<Integer> {
   @Mixin OneServer server = new OneServer();
 
@@ -55,13 +56,11 @@ public final class ExportCommand implements Callable<Integer> {
   private boolean whole = true;
   private List<String> lackingSites = List.of();
 
-  @Mixin BackupKey key = new BackupKey();
+  @Mixin PastDirectory past = new PastDirectory();
 
   @Override
   public Integer call() throws IOException {
-    if (backup != null && data != null) {
-      throw new IOException("give --backup or --data, not both");
-    }
+    if (data != null && (backup != null || past.isArchive())) { throw new IOException("give " + (backup != null ? "--backup" : "--archive") + " or --data, not both"); }
     if (file == null) {
       export(new FileOutputStream(FileDescriptor.out)); // System.out would hide a full disk.
     } else {
@@ -89,7 +88,7 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private void write(OutputStream out) throws IOException {
-    if (backup == null && data == null) {
+    if (!past.isArchive() && backup == null && data == null) {
       var download = server.connect().download("export?config=" + (noConfig ? "no" : "yes"));
       lackingSites = download.lackingSites();
       try (InputStream in = download.body()) {
@@ -100,12 +99,7 @@ public final class ExportCommand implements Callable<Integer> {
     try (Scratch scratch = Scratch.forBackup()) {
       Path unpacked = scratch.folder;
       Instant asOf = Instant.now();
-      if (backup != null) {
-        try (BackupFile source = key.open(backup, scratch)) {
-          LackingSites.warn(source.manifest());
-          source.extractTo(unpacked);
-          asOf = Instant.parse(source.manifest().time());
-        }
+      if (data == null) { try (BackupFile source = past.key.open(past.backup(backup), scratch)) { asOf = Instant.parse(past.unpack(source, unpacked, null)); }
       }
       Path files = data == null ? unpacked : data;
       try (var _ = DirectoryLock.forReading(files);

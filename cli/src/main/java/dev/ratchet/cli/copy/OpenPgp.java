@@ -1,5 +1,10 @@
 package dev.ratchet.cli.copy;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.ratchet.archive.folder.Encryption.Content;
+import org.bouncycastle.bcpg.KeyIdentifier;
+import org.bouncycastle.openpgp.PGPPrivateKey;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.transfer.backup.BackupFile;
@@ -52,10 +57,6 @@ final class OpenPgp {
         packets.removePacketsOfType(SignatureSubpacketTags.KEY_EXPIRE_TIME);
         return packets;
       });
-
-  interface Content {
-    void writeTo(OutputStream out) throws IOException;
-  }
 
   private OpenPgp() {}
 
@@ -115,22 +116,28 @@ final class OpenPgp {
     };
   }
 
-  /** What it has written must not be used if it throws. */
-  static void decrypt(Path file, Path secretKey, OutputStream out) throws IOException {
-    List<OpenPGPKey> keys =
-        read(secretKey).stream()
-            .filter(OpenPGPKey.class::isInstance)
-            .map(OpenPGPKey.class::cast)
-            .toList();
-    if (keys.isEmpty()) {
-      throw new IOException(secretKey + " is a public key; give the secret one");
+  /** The keys of one file. It asks for each one's passphrase once. */
+  static final class SecretKeys {
+    private final Path secretKey;
+    private final List<OpenPGPKey> keys;
+    private final Map<KeyIdentifier, PGPPrivateKey> unlocked = new HashMap<>();
+
+    SecretKeys(Path secretKey) throws IOException {
+      this.secretKey = secretKey;
+      keys = read(secretKey).stream().filter(OpenPGPKey.class::isInstance).map(OpenPGPKey.class::cast).toList();
+      if (keys.isEmpty()) {
+        throw new IOException(secretKey + " is a public key; give the secret one");
+      }
     }
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(file), PACKET_BYTES)) {
+
+    /** What it has written must not be used if it throws. Messages name {@code file}. */
+    void decrypt(InputStream in, Path file, OutputStream out) throws IOException {
+      try {
       if (!(new BcPGPObjectFactory(in).nextObject() instanceof PGPEncryptedDataList message)) {
         throw new PGPException("it has no encrypted data");
       }
       PGPSessionKey session =
-          sessionKey(message, keys)
+          sessionKey(message)
               .orElseThrow(
                   () -> new IOException(file + " is encrypted to another key than " + secretKey));
       PGPSessionKeyEncryptedData data = message.extractSessionKeyEncryptedData();
@@ -149,21 +156,26 @@ final class OpenPgp {
     }
   }
 
-  private static Optional<PGPSessionKey> sessionKey(
-      PGPEncryptedDataList message, List<OpenPGPKey> keys) throws PGPException, IOException {
-    for (PGPEncryptedData each : message) {
-      for (OpenPGPKey key : keys) {
-        if (each instanceof PGPPublicKeyEncryptedData wrapped
-            && key.getSecretKey(wrapped.getKeyIdentifier())
-                instanceof OpenPGPKey.OpenPGPSecretKey secret) {
-          return Optional.of(
-              wrapped.getSessionKey(
-                  new BcPublicKeyDataDecryptorFactory(
-                      unlock(secret).getKeyPair().getPrivateKey())));
+
+    private Optional<PGPSessionKey> sessionKey(PGPEncryptedDataList message) throws PGPException, IOException {
+      for (PGPEncryptedData each : message) {
+        for (OpenPGPKey key : keys) {
+          if (each instanceof PGPPublicKeyEncryptedData wrapped && key.getSecretKey(wrapped.getKeyIdentifier()) instanceof OpenPGPKey.OpenPGPSecretKey secret) {
+            if (!unlocked.containsKey(secret.getKeyIdentifier())) {
+              unlocked.put(secret.getKeyIdentifier(), unlock(secret).getKeyPair().getPrivateKey());
+            }
+            return Optional.of(wrapped.getSessionKey(new BcPublicKeyDataDecryptorFactory(unlocked.get(secret.getKeyIdentifier()))));
+          }
         }
       }
+      return Optional.empty();
     }
-    return Optional.empty();
+
+    void decrypt(Path file, OutputStream out) throws IOException {
+      try (InputStream in = new BufferedInputStream(Files.newInputStream(file), PACKET_BYTES)) {
+        decrypt(in, file, out);
+      }
+    }
   }
 
   @SuppressWarnings("SystemConsoleNull") // Since Java 25 it is null again without a terminal.

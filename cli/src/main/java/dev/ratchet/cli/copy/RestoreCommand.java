@@ -1,5 +1,8 @@
 package dev.ratchet.cli.copy;
 
+import dev.ratchet.server.config.ConfigException;
+import dev.ratchet.transfer.backup.StoredEntries;
+import dev.ratchet.archive.restore.Undone;
 import dev.ratchet.cli.connect.ClusterOptions;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DirectoryLock;
@@ -29,13 +32,12 @@ import picocli.CommandLine.Parameters;
     description = {
       "Unpack a backup into a stopped server's empty data directory.",
       "The server then passes the gate, and fetches what is newer, as after any revert.",
-      "To take the whole directory back to the backup instead, use --whole."
+      "To take the whole directory back to the backup instead, use --whole.", "With --archive and --until, that takes it back to any moment."
     })
 public final class RestoreCommand implements Callable<Integer> {
   private static final String SCRATCH = "tmp-restore-";
 
-  @Parameters(paramLabel = "FILE", description = "The backup.")
-  Path file = Path.of("");
+  @Parameters(arity = "0..1", paramLabel = "FILE", description = "The backup.") @Nullable Path given;
 
   @Option(
       names = "--config",
@@ -52,26 +54,30 @@ public final class RestoreCommand implements Callable<Integer> {
           "Give up every change since the backup. Use it on one server, and start all others with empty data directories: their old disks can no longer join.")
   boolean whole;
 
-  @Mixin BackupKey key = new BackupKey();
+  @Mixin PastDirectory past = new PastDirectory();
 
   @Override
   public Integer call() throws IOException {
-    try (BackupFile backup = key.open(file)) {
+    if (past.isArchive() && !whole) {
+      throw new ConfigException("--archive needs --whole; to bring back single entries, see 'ratchet recover --help'");
+    }
+    Path file = past.backup(given);
+    try (BackupFile backup = past.key.open(file)) {
       BackupFile.Manifest manifest = backup.manifest();
-      LackingSites.warn(manifest);
+      
       Path target =
-          (data != null ? data : dataOfSameCluster(manifest)).toAbsolutePath().normalize();
+          (data != null ? data : dataOfSameCluster(file, manifest)).toAbsolutePath().normalize();
       DataDirectory.createPrivate(target);
       requireEmpty(target);
       // It appears by one rename, so neither a server nor a rerun finds half of a restore.
       Path scratch = Files.createTempDirectory(target, SCRATCH);
-      try (var _ = DirectoryLock.forUnpacking(scratch)) {
+      String time; List<String> undone; try (var _ = DirectoryLock.forUnpacking(scratch)) {
         Path partial = Files.createDirectory(scratch.resolve("data"));
-        backup.extractTo(partial);
+        Undone later = new Undone(); time = past.unpack(backup, partial, later);
         // Before 0.4.0, a server backed up its damage too.
         Verification.ofStore(DataDirectory.entriesOf(DataDirectory.stateIn(partial)));
-        Config server =
-            (whole || data == null) && Files.exists(config) ? Config.load(config) : null;
+        undone = linesOf(later, partial, scratch);
+ Config server = (whole || data == null) && Files.exists(config) ? Config.load(config) : null;
         FoundingTicket ticket =
             FoundingTicket.issue(data == null ? server : null, System.err::println);
         if (whole) {
@@ -82,19 +88,34 @@ public final class RestoreCommand implements Callable<Integer> {
         Path state = DataDirectory.stateIn(partial);
         Files.setPosixFilePermissions(state, PosixFilePermissions.fromString("rwx------"));
         DataDirectory.restore(state, target);
+        if (whole && Files.exists(DataDirectory.historyIn(partial))) {
+          Files.move(DataDirectory.historyIn(partial), DataDirectory.historyIn(target));
+        }
       } finally {
         Disks.delete(scratch);
       }
       System.out.printf(
           "Restored %s as of %s into %s. %s%n",
-          Wording.safe(manifest.server()),
-          Wording.safe(manifest.time()),
+          past.isArchive() ? "the directory" : Wording.safe(manifest.server()), Wording.safe(time),
           target,
           whole
               ? "Start the server, and then the others with empty data directories."
               : "Start the server. It will fetch all later changes from any server that has them; to give those up, restore with --whole.");
+      if (!undone.isEmpty()) {
+        System.out.println("That has undone these disables, deletes and resets. Make them again if they were right:");
+        undone.forEach(System.out::println);
+      }
     }
     return 0;
+  }
+
+  private static List<String> linesOf(Undone later, Path data, Path scratch) throws IOException {
+    if (later.isEmpty()) {
+      return List.of();
+    }
+    try (StoredEntries entries = StoredEntries.open(data, scratch)) {
+      return later.lines(entries.directory());
+    }
   }
 
   /** What a killed restore has left does not count, and is deleted. */
@@ -111,7 +132,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private Path dataOfSameCluster(BackupFile.Manifest manifest) throws IOException {
+  private Path dataOfSameCluster(Path file, BackupFile.Manifest manifest) throws IOException {
     Config server = Config.load(config);
     String cluster = Credentials.load(server.credentials()).clusterId().toString();
     if (!cluster.equals(manifest.cluster())) {

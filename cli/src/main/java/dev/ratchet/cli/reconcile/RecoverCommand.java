@@ -1,6 +1,8 @@
 package dev.ratchet.cli.reconcile;
 
 import dev.ratchet.admin.api.Messages.Note;
+import dev.ratchet.server.config.ConfigException;
+import dev.ratchet.cli.copy.PastDirectory;
 import dev.ratchet.cli.connect.ClusterOptions;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.cli.copy.BackupKey;
@@ -26,22 +28,12 @@ import picocli.CommandLine.Parameters;
 /** {@code ratchet recover}. */
 @Command(
     name = "recover",
-    description = "Put chosen entries or attributes from a backup back into the running cluster.")
+    description = "Put chosen entries or attributes from a backup or an archive back into the running cluster.")
 public final class RecoverCommand implements Callable<Integer> {
   @Mixin OneServer server = new OneServer();
 
-  @Parameters(
-      index = "0",
-      paramLabel = "FILE",
-      description = "The backup. It is unpacked in $TMPDIR for the time.")
-  Path backup = Path.of("");
-
-  @Parameters(
-      index = "1..*",
-      arity = "1..*",
-      paramLabel = "DN",
-      description = "The entries, by the names that they have in the backup.")
-  List<String> names = List.of();
+  @Parameters(arity = "1..*", paramLabel = "[FILE] DN", description = "The backup, unless --archive is given, and then the entries, by the names that they have there. It is unpacked in $TMPDIR for the time.")
+  List<String> words = List.of();
 
   @Option(names = "--subtree", description = "Also the entries below them.")
   boolean subtree;
@@ -57,17 +49,22 @@ public final class RecoverCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "List what would change, and write nothing.")
   boolean dryRun;
 
-  @Mixin BackupKey key = new BackupKey();
+  @Mixin PastDirectory past = new PastDirectory();
 
   @Override
   public Integer call() throws IOException {
+    List<String> names = past.isArchive() ? words : words.subList(1, words.size());
+    if (names.isEmpty()) {
+      throw new ConfigException("give the backup, and then the entries' DNs");
+    }
+    Path backup = past.backup(past.isArchive() ? null : Path.of(words.getFirst()));
     ClusterOptions.Connection connection = server.target.connect();
     OneServer.Session session =
         new OneServer.Session(connection.client(), connection.server(server.name));
     OutcomeReport report = new OutcomeReport();
     try (Scratch scratch = Scratch.forBackup()) {
       Path unpacked = scratch.folder;
-      try (BackupFile source = key.open(backup, scratch)) {
+      try (BackupFile source = past.key().open(backup, scratch)) {
         String cluster =
             server.target.actsAsPerson()
                 ? session.get("cluster-id", Note.class).message()
@@ -75,8 +72,7 @@ public final class RecoverCommand implements Callable<Integer> {
         if (!source.manifest().cluster().equals(cluster)) {
           throw new IOException(backup + " is a backup of another cluster");
         }
-        LackingSites.warn(source.manifest());
-        source.extractTo(unpacked);
+        var _ = past.unpack(source, unpacked, null);
       }
       try (StoredEntries entries = StoredEntries.open(unpacked, unpacked)) {
         if (!entries.isWhole()) {

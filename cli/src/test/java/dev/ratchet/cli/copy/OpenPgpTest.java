@@ -102,7 +102,8 @@ class OpenPgpTest {
 
   private byte[] decrypt(byte[] bytes, String key) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    OpenPgp.decrypt(Files.write(folder.resolve("message"), bytes), folder.resolve(key), out);
+    Path file = Files.write(folder.resolve("message"), bytes);
+ new OpenPgp.SecretKeys(folder.resolve(key)).decrypt(file, out);
     return out.toByteArray();
   }
 }

@@ -1,5 +1,6 @@
 package dev.ratchet.readonly.source;
 
+import dev.ratchet.replication.log.Stretch;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.readonly.link.Waits;
 import dev.ratchet.replication.Replica;
@@ -27,20 +28,13 @@ import org.jspecify.annotations.Nullable;
  * Older parts take turns, and leave the replica's thread most of its time. Any thread.
  */
 final class RedactedJournal {
-  private static final int STEP_WEIGHT = 128 << 10;
   private static final int RECENT_WEIGHT = 4 << 20;
   private static final int RECENT_CHANGES = 16_384;
   private static final int RESTS_A_TURN = 4;
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  /**
-   * What the journal has up to a USN.
-   *
-   * @param absent if it has no changes there, each origin's last that it has trimmed or mounted
-   */
-  record Stretch(List<Redacted> changes, List<Position> absent, long lastUsn) {}
-
-  private record Step(ChangeBlock block, List<Position> absent, long lastUsn) {}
+  /** A {@link Stretch} without its secrets. */
+  record Part(List<Redacted> changes, List<Position> absent, long lastUsn) {}
 
   private final ServingParts run;
   private final Lock turns = new ReentrantLock(true);
@@ -57,14 +51,14 @@ final class RedactedJournal {
   }
 
   /** It has at least one USN, and no change past {@code untilUsn}. */
-  Stretch after(long usn, long untilUsn) throws IOException {
-    if (untilUsn - usn <= RECENT_CHANGES && recentAfter(usn, untilUsn) instanceof Stretch known) {
+  Part after(long usn, long untilUsn) throws IOException {
+    if (untilUsn - usn <= RECENT_CHANGES && recentAfter(usn, untilUsn) instanceof Part known) {
       return known;
     }
     return redact(askInTurn(replica -> step(replica, usn, untilUsn)), run.directory().schema());
   }
 
-  private synchronized @Nullable Stretch recentAfter(long usn, long untilUsn) throws IOException {
+  private synchronized @Nullable Part recentAfter(long usn, long untilUsn) throws IOException {
     Schema schema = run.directory().schema();
     if (!schema.equals(recentSchema)) {
       recentSchema = schema;
@@ -75,12 +69,12 @@ final class RedactedJournal {
     if (floor != null && usn < floor.getKey() + floor.getValue().size()) {
       long start = floor.getKey();
       long end = Math.min(untilUsn, start + floor.getValue().size());
-      return new Stretch(
+      return new Part(
           floor.getValue().subList((int) (usn - start), (int) (end - start)), List.of(), end);
     } else if (recent.higherKey(usn) != null) {
       return null;
     }
-    Stretch read = redact(ask(replica -> step(replica, usn, untilUsn)), schema);
+    Part read = redact(ask(replica -> step(replica, usn, untilUsn)), schema);
     recent.put(usn, read.changes);
     recentWeight += weight(read.changes);
     while (recent.size() > 1
@@ -118,27 +112,15 @@ final class RedactedJournal {
     }
   }
 
-  /** On the replica's thread, which unpacks nothing. */
-  private Step step(Replica replica, long usn, long untilUsn) {
-    Journal journal = run.journal();
-    ChangeBlock none = new PlainChanges(List.of());
-    if (usn < replica.ledger().trimmedUsn()) {
-      return new Step(none, replica.ledger().trimmedHeads(), replica.ledger().trimmedUsn());
-    } else if (journal.mountHolding(usn + 1) instanceof Mount.Placed placed) {
-      return new Step(none, placed.mount().heads(), placed.lastUsn());
-    }
-    ChangeBlock block = journal.packedAfter(usn);
-    if (block == null || usn + block.count() > untilUsn) {
-      block = new PlainChanges(journal.read(usn, untilUsn, STEP_WEIGHT));
-    }
-    return new Step(block, List.of(), usn + block.count());
+  private Stretch step(Replica replica, long usn, long untilUsn) {
+ return Stretch.after(usn, untilUsn, replica.ledger(), run.journal());
   }
 
-  private static Stretch redact(Step step, Schema schema) {
+  private static Part redact(Stretch step, Schema schema) {
     Redaction redaction = new Redaction(schema);
-    return new Stretch(
-        step.block.changes().stream().map(change -> Redacted.of(change, redaction)).toList(),
-        step.absent,
-        step.lastUsn);
+    return new Part(
+        step.block().changes().stream().map(change -> Redacted.of(change, redaction)).toList(),
+        step.absent(),
+        step.lastUsn());
   }
 }

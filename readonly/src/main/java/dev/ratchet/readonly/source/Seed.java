@@ -107,7 +107,7 @@ final class Seed implements AutoCloseable {
       Map<RunId, Position> heads, long fromUsn, long toUsn, RedactedJournal journal)
       throws IOException {
     for (long usn = fromUsn; usn < toUsn; ) {
-      RedactedJournal.Stretch stretch = journal.after(usn, toUsn);
+      RedactedJournal.Part stretch = journal.after(usn, toUsn);
       stretch.absent().forEach(head -> heads.put(head.run(), head));
       for (Redacted each : stretch.changes()) {
         Change change = each.change();

@@ -83,7 +83,7 @@ final class Supply {
     List<Redacted> news = new ArrayList<>();
     long usn = afterUsn;
     for (long weight = 0; usn < untilUsn && weight < NEWS_WEIGHT; ) {
-      RedactedJournal.Stretch stretch = journal.after(usn, untilUsn);
+      RedactedJournal.Part stretch = journal.after(usn, untilUsn);
       if (!holds(stretch.absent())) {
         if (usn > afterUsn) {
           break;

@@ -12,7 +12,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Parses single values. A fault is an {@link IllegalArgumentException} that shows a good value. */
-final class Values {
+public final class Values {
   /** The characters of host names and of IP addresses, with brackets and zone. */
   private static final Pattern HOST = Pattern.compile("[\\p{L}\\p{N}._:%\\[\\]-]*");
 
@@ -157,7 +157,7 @@ final class Values {
     return number(text.substring(0, end), expected) << (10 * (unit + 1));
   }
 
-  static Duration duration(String value) {
+  public static Duration duration(String value) {
     String expected = "a duration with a unit, such as 30s, 15m, 12h or 7d";
     long amount = number(value.substring(0, value.length() - 1), expected);
     return switch (value.charAt(value.length() - 1)) {

@@ -149,6 +149,15 @@ public final class HistoryService implements AutoCloseable {
     return own;
   }
 
+  /** Links a copy of this server's own history into a new folder, if it keeps one. */
+  public void checkpoint(Path newFolder) {
+    if (keeperIfChosen() instanceof Keeper own) {
+      var _ = own.catchUpBy(System.nanoTime() + QUERY_WORK_NANOS);
+      var _ = fill(own, () -> true);
+      own.store.checkpoint(newFolder);
+    }
+  }
+
   /** Whether this keeper has yet to record some of what it shows or another keeper can supply. */
   public boolean isFetching() {
     Keeper own = requireKeeper();

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param forwardId the name that the request had from the server that passed it to the owner, or 0.
  *     It needs format 5.
  * @param kept by its first operation
+ * @param leadMillis how far the latest date among the writes that its server had seen lay after its
+ *     own, as it may if clocks differ. Any but 0 needs format 6.
  */
 public record Provenance(
     Author author,
@@ -25,9 +27,9 @@ public record Provenance(
     long waitedMillis,
     List<String> wholeSets,
     long forwardId,
-    KeptValues kept) {
+    KeptValues kept, long leadMillis) {
   public Provenance(Author author, String server, List<Overwritten> overwritten) {
-    this(author, server, overwritten, 0, List.of(), 0, KeptValues.NONE);
+    this(author, server, overwritten, 0, List.of(), 0, KeptValues.NONE, 0);
   }
 
   /**
@@ -73,7 +75,7 @@ public record Provenance(
         in.hasMore() ? in.varLong() : 0,
         in.hasMore() ? in.texts() : List.of(),
         in.hasMore() ? in.varLong() : 0,
-        in.hasMore() ? KeptValues.read(in) : KeptValues.NONE);
+        in.hasMore() ? KeptValues.read(in) : KeptValues.NONE, in.hasMore() ? in.varLong() : 0);
   }
 
   private static Prior readPrior(ByteReader in) {
@@ -99,16 +101,14 @@ public record Provenance(
     if (needsFifthFormat()) {
       out.varLong(waitedMillis).texts(wholeSets).varLong(forwardId);
     }
-    if (!kept.equals(KeptValues.NONE)) {
-      kept.write(out);
-    }
+    if (!kept.equals(KeptValues.NONE) || leadMillis != 0) { kept.write(out); } if (leadMillis != 0) { out.varLong(leadMillis); }
     return out;
   }
 
   boolean needsFifthFormat() {
     return waitedMillis != 0
         || !wholeSets.isEmpty()
-        || forwardId != 0
+        || forwardId != 0 || leadMillis != 0
         || !kept.equals(KeptValues.NONE);
   }
 

@@ -1,4 +1,4 @@
-package dev.ratchet.cli.copy;
+package dev.ratchet.transfer.backup;
 
 import dev.ratchet.transfer.backup.BackupFile;
 import java.io.IOException;
@@ -10,16 +10,27 @@ import java.nio.file.Path;
 import java.time.Duration;
 
 /** Writes files that hold password hashes: whole or not at all, and for their owner alone. */
-final class Output {
+public final class Output {
+ /** Ends the name of a file that is being written. */
+ public static final String PARTIAL = ".partial";
   private static final Duration SYNC_PAUSE = Duration.ofMillis(50);
 
-  interface Writer {
+  public interface Writer {
     void write(Path partial) throws IOException;
   }
 
   private Output() {}
 
-  static void create(Path file, Writer writer) throws IOException {
+  /** For a command's result. A signal leaves no part of it behind. */
+  public static void create(Path file, Writer writer) throws IOException {
+    add(file, partial -> {
+      partial.toFile().deleteOnExit();
+      writer.write(partial);
+    });
+  }
+
+  /** For a process that writes files without end, and deletes at its start what a signal has left. */
+  public static void add(Path file, Writer writer) throws IOException {
     Path folder = file.toAbsolutePath().resolveSibling("");
     if (Files.exists(file)) {
       throw new FileAlreadyExistsException(file.toString());
@@ -27,8 +38,7 @@ final class Output {
     if (!Files.isDirectory(folder)) {
       throw new NoSuchFileException(folder.toString());
     }
-    Path partial = Files.createTempFile(folder, file.getFileName() + ".", ".partial");
-    partial.toFile().deleteOnExit();
+    Path partial = Files.createTempFile(folder, file.getFileName() + ".", PARTIAL);
     // Opened first, so that it hears of every failed write, also of one that a hurried sync met.
     try (FileChannel channel = FileChannel.open(partial)) {
       Thread hurry = Thread.ofPlatform().daemon().start(() -> keepSyncing(partial));
@@ -37,9 +47,7 @@ final class Output {
       } finally {
         hurry.interrupt();
       }
-      channel.force(true);
-    }
-    Files.move(partial, file);
+      channel.force(true); Files.move(partial, file); } finally { Files.deleteIfExists(partial); }
     BackupFile.sync(folder);
   }
 

@@ -1,0 +1,71 @@
+package dev.ratchet.archive.follow;
+
+import dev.ratchet.archive.wire.Standing;
+import dev.ratchet.archive.folder.ArchiveFolder;
+import java.util.ArrayList;
+import dev.ratchet.archive.folder.Base;
+import dev.ratchet.transfer.backup.CheckedCopy;
+import java.util.Comparator;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import dev.ratchet.archive.wire.Source;
+import dev.ratchet.platform.Wording;
+
+/** Takes the backup that each start needs, marks the next start, and drops what is too old. */
+public final class Backups {
+  private final Servers servers;
+  private final ArchiveFolder folder;
+  private final Recording recording;
+  private final Archiver.Terms terms;
+
+  public Backups(Servers servers, ArchiveFolder folder, Recording recording, Archiver.Terms terms) {
+    this.servers = servers;
+    this.folder = folder;
+    this.recording = recording;
+    this.terms = terms;
+  }
+
+  /** Returns the backup that it has taken, if one was due. */
+  public Optional<Base> turn(List<Source> sources) throws IOException {
+    if (recording.base() instanceof Base last) {
+      if (recording.millis() - last.millis() < terms.backupEvery().toMillis() && !recording.timeWentBack()) {
+        return Optional.empty();
+      }
+      recording.startNextBackup();
+    }
+    Recording.Started started = Objects.requireNonNull(recording.started());
+    List<String> troubles = new ArrayList<>();
+    for (Source server : sources.stream().sorted(Comparator.comparing(each -> !each.keepsHistory())).toList()) {
+      try {
+        Base taken = take(server.url(), started);
+        if (!recording.finish(taken)) {
+          return Optional.empty();
+        }
+        // One wrong clock must not empty the folder.
+        recording.dropBefore(Math.min(taken.millis(), System.currentTimeMillis()) - terms.keep().toMillis());
+        return Optional.of(taken);
+      } catch (IOException e) {
+        troubles.add(server.name() + ": " + e.getMessage());
+      }
+    }
+    throw new IOException(Wording.some(troubles));
+  }
+
+  private Base take(String url, Recording.Started started) throws IOException {
+    Standing before = servers.standing(url, Standing.Question.about(started.heads(), false));
+    if (before.lacksSome() || !before.timeline().equals(started.start().timeline())) {
+      throw new IOException("it lacks some of the archive's changes");
+    }
+    try (InputStream in = servers.backup(url)) {
+      // A backup has its journal's end, which may never be saved if the run ends now.
+      Standing after = servers.standing(url, Standing.Question.about(List.of(), false));
+      if (!after.run().equals(before.run())) {
+        throw new IOException("it has started again meanwhile");
+      }
+      return folder.addBackup(started.number(), after.millis(), out -> CheckedCopy.copy(in, out));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Makes the directory of one moment from an archive. */
+package dev.ratchet.archive.restore;

@@ -1,0 +1,47 @@
+package dev.ratchet.archive.wire;
+
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.ratchet.replication.record.PackedChanges;
+import dev.ratchet.replication.record.Position;
+import dev.ratchet.model.RunId;
+
+/** Each origin's last change that is held. Changes are taken once, and without a gap. */
+public final class Heads {
+  private final Map<RunId, Long> usns = new HashMap<>();
+
+  public Heads(List<Position> heads) {
+    raise(heads);
+  }
+
+  public long of(RunId origin) {
+    return usns.getOrDefault(origin, 0L);
+  }
+
+  public boolean hold(List<Position> changes) {
+    return changes.stream().allMatch(last -> last.usn() <= of(last.run()));
+  }
+
+  public void raise(List<Position> heads) {
+    heads.forEach(head -> usns.merge(head.run(), head.usn(), Math::max));
+  }
+
+  /** Takes and returns the block's new changes, or null if it has none. */
+  public @Nullable PackedChanges take(PackedChanges block) throws IOException {
+    PackedChanges fresh = block.beyond(this::of);
+    if (fresh != null) {
+      if (!fresh.spans().stream().allMatch(span -> span.previousUsn() == of(span.origin()))) {
+        throw new IOException("some changes do not follow those before them");
+      }
+      raise(fresh.heads());
+    }
+    return fresh;
+  }
+
+  public List<Position> all() {
+    return usns.entrySet().stream().map(each -> new Position(each.getKey(), each.getValue())).toList();
+  }
+}

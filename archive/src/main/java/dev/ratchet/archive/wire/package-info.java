@@ -1,0 +1,2 @@
+/** What an archive and a server say to each other. */
+package dev.ratchet.archive.wire;

@@ -1,0 +1,364 @@
+package dev.ratchet.archive;
+
+import org.junit.jupiter.api.AfterEach;
+import dev.ratchet.archive.folder.ArchiveFolder;
+import dev.ratchet.archive.follow.Archiver;
+import java.util.ArrayList;
+import dev.ratchet.transfer.backup.BackupFile;
+import dev.ratchet.archive.follow.Backups;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.BitSet;
+import dev.ratchet.disk.DataDirectory;
+import dev.ratchet.disk.DiskLimits;
+import java.time.Duration;
+import dev.ratchet.disk.FileDisk;
+import java.nio.file.Files;
+import java.util.HashSet;
+import java.io.IOException;
+import java.time.Instant;
+import dev.ratchet.disk.JournalListener;
+import dev.ratchet.replication.ledger.Ledger;
+import java.util.List;
+import dev.ratchet.archive.restore.Moment;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.Random;
+import dev.ratchet.archive.follow.Recording;
+import java.util.Set;
+import dev.ratchet.archive.follow.SiteReader;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.archive.wire.Standing;
+import dev.ratchet.archive.folder.Start;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.ratchet.archive.wire.Timeline;
+import dev.ratchet.archive.restore.Undone;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Arrays;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An archive on real files, which follows a {@link MockCluster} one turn at a time. */
+class ArchiveTest {
+  private static final Duration DAY = Duration.ofDays(1);
+
+  private record Restored(Set<Stamp> writes, BitSet pools, List<String> warnings) {}
+
+  @TempDir Path scratch;
+  private Path path;
+  private MockCluster cluster;
+  private ArchiveFolder folder;
+  private Recording recording;
+  private List<SiteReader> readers;
+
+  @BeforeEach
+  void begin() throws IOException {
+    path = scratch.resolve("archive");
+    cluster = new MockCluster(scratch);
+    open();
+    beginAnew(Start.Cause.NEW_TIMELINE);
+  }
+
+  @AfterEach
+  void crash() throws IOException {
+    folder.close();
+  }
+
+  private void open() throws IOException {
+    folder = new ArchiveFolder(path, null, 4);
+    recording = new Recording(folder);
+    readers = Stream.generate(() -> new SiteReader(cluster, recording, () -> {})).limit(2).toList();
+  }
+
+  private void beginAnew(Start.Cause cause) throws IOException {
+    recording.beginAnew(cause, cluster.standing("url0", Standing.Question.about(List.of(), true)));
+    backUp();
+  }
+
+  private void backUp() throws IOException {
+    new Backups(cluster, folder, recording, new Archiver.Terms(DAY.negated(), DAY)).turn(cluster.sources("")).orElseThrow();
+  }
+
+  private SiteReader.Result read(int site) throws IOException {
+    SiteReader.Result result = readers.get(site).turn(cluster.sources("site" + site)).result();
+    recording.seal();
+    return result;
+  }
+
+  private Stamp write(int server) {
+    return cluster.write(cluster.nodes.get(server));
+  }
+
+  private Restored restore(@Nullable Long until) throws IOException {
+    Moment moment = new Moment(path, until == null ? null : Instant.ofEpochMilli(until));
+    Path data = Files.createTempDirectory(scratch, "restored");
+    try (BackupFile backup = BackupFile.open(moment.backup())) {
+      backup.extractTo(data);
+    }
+    moment.addTo(data, message -> message, new Undone());
+    try (DataDirectory directory = DataDirectory.ofAnyCluster(data, DiskLimits.of(Long.MAX_VALUE, 0));
+        FileDisk disk = directory.open(directory.current(), JournalListener.NONE)) {
+      Set<Stamp> writes = new HashSet<>();
+      disk.journal().replay(0, batch -> batch.changes().stream().filter(change -> !change.control()).forEach(change -> writes.add(change.stamp())));
+      return new Restored(writes, Ledger.open(disk).claims().takenAndNext(0, List.of()), moment.warnings());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  void everyMomentIsExactThroughCutsMountsRevertsAndCrashes(int seed) throws IOException {
+    Random random = new Random(seed);
+    int skew = seed % 2 * 8;
+    cluster.nodes.forEach(node -> node.skewMillis = random.nextInt(-skew, skew + 1));
+    long first = cluster.now;
+    BitSet claimed = new BitSet();
+    for (int step = 0; step < 150; step++) {
+      MockCluster.Node node = cluster.nodes.get(random.nextInt(4));
+      switch (random.nextInt(24)) {
+        case 0 -> cluster.cut = true;
+        case 1 -> cluster.heal(random.nextBoolean());
+        case 2 -> cluster.revert(node, random.nextInt(node.journal.size()), false);
+        case 3 -> {
+          cluster.nodes.forEach(each -> each.down = false);
+          node.down = true;
+        }
+        case 4 -> {
+          readers.getFirst().turn(cluster.sources("site0"));
+          crash();
+          open();
+        }
+        case 5 -> {
+          cluster.claim(node, step);
+          claimed.set(step);
+        }
+        case 6 -> {
+          if (!cluster.cut) {
+            backUp();
+          }
+        }
+        case 7, 8 -> read(random.nextInt(2));
+        default -> cluster.write(node);
+      }
+    }
+    long last = cluster.now;
+    cluster.now += 100;
+    cluster.heal(true);
+    for (int turn = 0; read(turn % 2) != SiteReader.Result.HAS_EVERY_SITE; turn++) {
+      assertThat(turn).isLessThan(20);
+    }
+    for (long until : random.longs(12, first, last).toArray()) {
+      Restored restored = restore(until);
+      assertThat(restored.warnings).isEmpty();
+      assertThat(restored.pools.stream()).containsAll(claimed.stream().boxed().toList());
+      for (MockCluster.Write write : cluster.writes) {
+        if (restored.writes.contains(write.stamp())) {
+          assertThat(write.realMillis()).isLessThanOrEqualTo(until + skew);
+          assertThat(restored.writes).containsAll(write.causes());
+        } else {
+          assertThat(write.realMillis()).isGreaterThan(until - skew);
+        }
+      }
+    }
+    assertThat(restore(null).writes).hasSameSizeAs(cluster.writes);
+  }
+
+  @Test
+  void aSlowClockPutsNoEffectBeforeItsCause() throws IOException {
+    cluster.nodes.get(1).skewMillis = -5;
+    cluster.now += 100;
+    Stamp cause = write(0);
+    Stamp effect = write(1);
+    read(0);
+    assertThat(effect.timeMillis()).isLessThan(cause.timeMillis());
+    assertThat(restore(effect.timeMillis()).writes).isEmpty();
+    assertThat(restore(cause.timeMillis()).writes).containsOnly(cause, effect);
+  }
+
+  @Test
+  void aCutOffSitesWritesCountOnceTheyArrive() throws IOException {
+    cluster.cut = true;
+    Stamp late = write(1);
+    Stamp known = write(0);
+    write(0);
+    write(1);
+    read(0);
+    assertThat(restore(known.timeMillis()).writes).containsOnly(known);
+    assertThat(restore(known.timeMillis()).warnings).singleElement().asString().contains("out of the archive's reach");
+    cluster.heal(true);
+    assertThat(read(0)).isEqualTo(SiteReader.Result.BLOCKED);
+    assertThat(read(1)).isEqualTo(SiteReader.Result.HAS_EVERY_SITE);
+    assertThat(restore(known.timeMillis()).writes).containsOnly(late, known);
+  }
+
+  @Test
+  void momentsInAGapAreRefused() throws IOException {
+    Stamp early = write(0);
+    read(0);
+    cluster.cut = true;
+    Stamp late = write(1);
+    read(0);
+    cluster.heal(true);
+    cluster.nodes.get(1).down = true;
+    cluster.nodes.get(3).down = true;
+    assertThat(read(0)).isEqualTo(SiteReader.Result.BLOCKED);
+    beginAnew(Start.Cause.GAP);
+    read(0);
+    assertThat(restore(early.timeMillis()).writes).containsOnly(early);
+    assertThatThrownBy(() -> restore(late.timeMillis())).hasMessageContaining("has a gap");
+    assertThat(restore(null).writes).containsOnly(early, late);
+  }
+
+  @Test
+  void momentsOutsideTheArchiveAreRefused() throws IOException {
+    read(0);
+    assertThatThrownBy(() -> restore(MockCluster.START)).hasMessageContaining("begins at");
+    assertThatThrownBy(() -> restore(cluster.now + 1)).hasMessageContaining("ends before");
+  }
+
+  @Test
+  void aClockThatWentBackMakesItsTimesAmbiguous() throws IOException {
+    Stamp early = write(0);
+    read(0);
+    long normal = cluster.now;
+    cluster.now += DAY.toMillis();
+    read(0);
+    cluster.now = normal + 100;
+    Stamp later = write(0);
+    read(0);
+    cluster.now += 100;
+    read(0);
+    assertThatThrownBy(() -> restore(normal + 150)).hasMessageContaining("two moments");
+    assertThat(recording.timeWentBack()).isTrue();
+    backUp();
+    long afterBackup = cluster.now;
+    read(0);
+    assertThat(restore(afterBackup).writes).containsOnly(early, later);
+    assertThat(restore(early.timeMillis()).writes).containsOnly(early);
+  }
+
+  @Test
+  void writesThatTheClusterHasLostAreNeitherMixedInNorDroppedInSilence() throws IOException {
+    Stamp lost = write(0);
+    read(0);
+    cluster.nodes.forEach(node -> cluster.forget(node, 1));
+    Stamp next = write(0);
+    assertThat(read(0)).isEqualTo(SiteReader.Result.LOSS);
+    beginAnew(Start.Cause.LOSS);
+    read(0);
+    assertThatThrownBy(() -> restore(null)).hasMessageContaining("lost saved writes");
+    assertThat(restore(lost.timeMillis()).writes).containsOnly(lost);
+    assertThat(restore(cluster.now - 1).writes).containsOnly(next);
+  }
+
+  @Test
+  void anotherTimelineIsNotMixedIn() throws IOException {
+    read(0);
+    cluster.timeline = new Timeline(0, 1);
+    write(0);
+    assertThat(read(0)).isEqualTo(SiteReader.Result.OTHER_TIMELINE);
+    assertThat(restore(null).writes).isEmpty();
+  }
+
+  @Test
+  void noDamagedOrMissingFileGivesAWrongDirectory() throws IOException {
+    Stamp early = write(0);
+    for (int i = 0; i < 8; i++) {
+      read(0);
+      write(i % 4);
+    }
+    read(0);
+    int earlyRestores = 0;
+    for (Path file : files(".changes", ".backup")) {
+      byte[] sound = Files.readAllBytes(file);
+      List<byte[]> spoiled = new ArrayList<>(List.of(new byte[0], Arrays.copyOf(sound, sound.length - 1)));
+      for (int at = 0; file.toString().endsWith(".changes") && at < sound.length; at += 37) {
+        spoiled.add(sound.clone());
+        spoiled.getLast()[at] ^= 1;
+      }
+      for (byte[] bytes : spoiled) {
+        Files.write(file, bytes);
+        assertThatThrownBy(() -> restore(null)).hasMessageContainingAll(file.getFileName().toString(), "damaged");
+      }
+      Files.delete(file);
+      assertThatThrownBy(() -> restore(null)).hasMessageMatching(".*(is missing|no backup).*");
+      if (!file.getFileName().toString().startsWith("000000000001")) {
+        assertThat(restore(early.timeMillis()).writes).containsOnly(early);
+        earlyRestores++;
+      }
+      Files.write(file, sound);
+    }
+    assertThat(earlyRestores).isGreaterThan(2);
+  }
+
+  @Test
+  void aFileFromBeforeTheArchivesOwnRevertDoesNotFitIn() throws IOException {
+    read(0);
+    read(0);
+    write(0);
+    read(0);
+    read(0);
+    List<Path> last = files("5.changes", "6.changes");
+    byte[] foreign = Files.readAllBytes(last.getLast());
+    crash();
+    for (Path file : files("5.changes", "6.changes", ".end")) {
+      Files.delete(file);
+    }
+    write(1);
+    open();
+    read(0);
+    read(0);
+    assertThat(restore(null).writes).hasSize(2);
+    Files.write(last.getLast(), foreign);
+    assertThatThrownBy(() -> restore(null)).hasMessageContaining("does not follow");
+  }
+
+  @Test
+  void afterDamageItBeginsAnew() throws IOException {
+    write(0);
+    read(0);
+    crash();
+    Files.delete(files(".changes").getLast());
+    open();
+    assertThat(recording.flaw()).contains("is missing");
+    beginAnew(Start.Cause.GAP);
+    read(0);
+    assertThat(restore(null).writes).hasSize(1);
+  }
+
+  @Test
+  void aBackupThatNoPieceNamesIsPassedOver() throws IOException {
+    write(0);
+    read(0);
+    recording.startNextBackup();
+    folder.addBackup(recording.started().number(), cluster.now, out -> out.write(1));
+    assertThat(restore(null).writes).hasSize(1);
+    crash();
+    open();
+    assertThat(files(".backup")).hasSize(1);
+    assertThat(recording.isRestorable()).isTrue();
+    backUp();
+    read(0);
+    assertThat(restore(null).writes).hasSize(1);
+  }
+
+  @Test
+  void theRetentionKeepsWhatItsOldestMomentNeeds() throws IOException {
+    for (int day = 0; day < 6; day++) {
+      cluster.now += DAY.toMillis() * 2 / 3;
+      write(0);
+      read(0);
+      backUp();
+    }
+    assertThat(files(".backup")).hasSize(3);
+    assertThat(files(".changes").getFirst().getFileName().toString()).doesNotStartWith("000000000001");
+    assertThat(restore(cluster.now - DAY.toMillis()).writes).hasSize(4);
+  }
+
+  private List<Path> files(String... endings) throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      return files.filter(file -> Stream.of(endings).anyMatch(file.toString()::endsWith)).sorted().toList();
+    }
+  }
+}

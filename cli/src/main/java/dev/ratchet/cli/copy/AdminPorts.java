@@ -1,0 +1,75 @@
+package dev.ratchet.cli.copy;
+
+import dev.ratchet.archive.follow.Servers;
+import dev.ratchet.archive.wire.Standing;
+import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.cli.connect.ClusterOptions;
+import dev.ratchet.server.config.ConfigException;
+import dev.ratchet.server.setup.Credentials;
+import dev.ratchet.archive.wire.Envelope;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import dev.ratchet.admin.api.Member;
+import dev.ratchet.archive.wire.News;
+
+/** An archive's way to the servers. */
+final class AdminPorts implements Servers {
+  private final ClusterOptions options;
+  private final String cluster;
+  private volatile ClusterOptions.Connection connection;
+
+  private interface Call<T> {
+    T make(AdminClient client) throws IOException;
+  }
+
+  AdminPorts(ClusterOptions options) throws IOException {
+    this.options = options;
+    connection = options.connect();
+    cluster = Credentials.load(connection.credentials()).clusterId().toString();
+  }
+
+  @Override
+  public String cluster() {
+    return cluster;
+  }
+
+  @Override
+  public List<String> contacts() {
+    return connection.known().stream().map(Member::adminUrl).toList();
+  }
+
+  @Override
+  public Standing standing(String url, Standing.Question question) throws IOException {
+    return Standing.read(ask(url, "archive/standing", Envelope.of(question::write)));
+  }
+
+  @Override
+  public News changes(String url, News.Question question) throws IOException {
+    return News.read(ask(url, "archive/changes", Envelope.of(question::write)));
+  }
+
+  @Override
+  public InputStream backup(String url) throws IOException {
+    return call(client -> client.download(url, "backup?history=yes").body());
+  }
+
+  private ByteReader ask(String url, String path, Envelope question) throws IOException {
+    return call(client -> client.ask(url, path, question, Envelope.class)).open();
+  }
+
+  /** A failure may come from a rotation of the secret, so the credentials are then read again. */
+  private <T> T call(Call<T> call) throws IOException {
+    try {
+      return call.make(connection.client());
+    } catch (IOException e) {
+      try {
+        connection = options.connect();
+      } catch (IOException | ConfigException meanwhile) {
+        e.addSuppressed(meanwhile);
+      }
+      throw e;
+    }
+  }
+}
