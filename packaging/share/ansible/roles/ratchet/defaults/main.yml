@@ -29,3 +29,8 @@ ratchet_config: {}
 
 # How many seconds to wait for the cluster to be healthy. A new server first copies the whole directory.
 ratchet_wait: 1800
+
+# For the host of the group "ratchet_archive": the public key from "ratchet backup-key", on the machine that runs Ansible.
+ratchet_archive_key: "{{ ratchet_safe }}/backup.pub"
+# How far back a moment can be restored.
+ratchet_archive_kept: 14d

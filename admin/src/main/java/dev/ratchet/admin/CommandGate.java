@@ -22,6 +22,8 @@ record CommandGate(AdminSessions sessions, CommandTickets tickets, CommandAudit 
   /** Any other POST changes something. */
   private static final Set<String> CHANGE_NOTHING =
       Set.of(
+          "/api/archive/standing",
+          "/api/archive/changes",
           "/api/lacking",
           "/api/rows",
           "/api/hashes",

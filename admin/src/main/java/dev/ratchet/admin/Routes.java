@@ -1,6 +1,5 @@
 package dev.ratchet.admin;
 
-import dev.ratchet.admin.copy.ArchiveSupply;
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Messages.Change;
@@ -24,6 +23,7 @@ import dev.ratchet.admin.console.ConflictList;
 import dev.ratchet.admin.console.Console;
 import dev.ratchet.admin.console.Edits;
 import dev.ratchet.admin.console.Guarantors;
+import dev.ratchet.admin.copy.ArchiveSupply;
 import dev.ratchet.admin.copy.Copies;
 import dev.ratchet.admin.copy.CopySource;
 import dev.ratchet.admin.http.AdminRequest;
@@ -283,10 +283,12 @@ final class Routes implements HttpPort.Handler {
               digests.answer(directory, request.head().uri(), request.content()).orElseThrow());
       case "GET /api/backup" -> {
         replicas.requirePastGate();
-        yield Copies.backup(server, beginCopy("backup", request), request.text("history").equals("yes"));
+        yield Copies.backup(
+            server, beginCopy("backup", request), request.text("history").equals("yes"));
       }
       case "POST /api/archive/standing" -> new ArchiveSupply(server, replicas).standing(request);
-      case "POST /api/archive/changes" -> new ArchiveSupply(server, replicas).changes(request);
+      case "POST /api/archive/changes" ->
+          new ArchiveSupply(server, replicas).changes(request, () -> sessions.caller(request));
       case "POST /api/archive/retire" -> new ArchiveSupply(server, replicas).retire();
       case "GET /api/export" ->
           Copies.export(

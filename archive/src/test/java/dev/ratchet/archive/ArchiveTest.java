@@ -1,42 +1,43 @@
 package dev.ratchet.archive;
 
-import org.junit.jupiter.api.AfterEach;
-import dev.ratchet.archive.folder.ArchiveFolder;
-import dev.ratchet.archive.follow.Archiver;
-import java.util.ArrayList;
-import dev.ratchet.transfer.backup.BackupFile;
-import dev.ratchet.archive.follow.Backups;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.BitSet;
-import dev.ratchet.disk.DataDirectory;
-import dev.ratchet.disk.DiskLimits;
-import java.time.Duration;
-import dev.ratchet.disk.FileDisk;
-import java.nio.file.Files;
-import java.util.HashSet;
-import java.io.IOException;
-import java.time.Instant;
-import dev.ratchet.disk.JournalListener;
-import dev.ratchet.replication.ledger.Ledger;
-import java.util.List;
-import dev.ratchet.archive.restore.Moment;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.Random;
-import dev.ratchet.archive.follow.Recording;
-import java.util.Set;
-import dev.ratchet.archive.follow.SiteReader;
-import dev.ratchet.model.Stamp;
-import dev.ratchet.archive.wire.Standing;
-import dev.ratchet.archive.folder.Start;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import dev.ratchet.archive.wire.Timeline;
-import dev.ratchet.archive.restore.Undone;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ratchet.archive.folder.ArchiveFolder;
+import dev.ratchet.archive.folder.Start;
+import dev.ratchet.archive.follow.Archiver;
+import dev.ratchet.archive.follow.Backups;
+import dev.ratchet.archive.follow.Recording;
+import dev.ratchet.archive.follow.SiteReader;
+import dev.ratchet.archive.restore.Moment;
+import dev.ratchet.archive.restore.Undone;
+import dev.ratchet.archive.wire.Standing;
+import dev.ratchet.archive.wire.Timeline;
+import dev.ratchet.disk.DataDirectory;
+import dev.ratchet.disk.DiskLimits;
+import dev.ratchet.disk.FileDisk;
+import dev.ratchet.disk.JournalListener;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.transfer.backup.BackupFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -78,7 +79,9 @@ class ArchiveTest {
   }
 
   private void backUp() throws IOException {
-    new Backups(cluster, folder, recording, new Archiver.Terms(DAY.negated(), DAY)).turn(cluster.sources("")).orElseThrow();
+    new Backups(cluster, folder, recording, new Archiver.Terms(DAY.negated(), DAY))
+        .turn(cluster.sources(""))
+        .orElseThrow();
   }
 
   private SiteReader.Result read(int site) throws IOException {
@@ -98,11 +101,19 @@ class ArchiveTest {
       backup.extractTo(data);
     }
     moment.addTo(data, message -> message, new Undone());
-    try (DataDirectory directory = DataDirectory.ofAnyCluster(data, DiskLimits.of(Long.MAX_VALUE, 0));
+    try (DataDirectory directory =
+            DataDirectory.ofAnyCluster(data, DiskLimits.of(Long.MAX_VALUE, 0));
         FileDisk disk = directory.open(directory.current(), JournalListener.NONE)) {
       Set<Stamp> writes = new HashSet<>();
-      disk.journal().replay(0, batch -> batch.changes().stream().filter(change -> !change.control()).forEach(change -> writes.add(change.stamp())));
-      return new Restored(writes, Ledger.open(disk).claims().takenAndNext(0, List.of()), moment.warnings());
+      disk.journal()
+          .replay(
+              0,
+              batch ->
+                  batch.changes().stream()
+                      .filter(change -> !change.control())
+                      .forEach(change -> writes.add(change.stamp())));
+      return new Restored(
+          writes, Ledger.open(disk).claims().takenAndNext(0, List.of()), moment.warnings());
     }
   }
 
@@ -112,7 +123,7 @@ class ArchiveTest {
     Random random = new Random(seed);
     int skew = seed % 2 * 8;
     cluster.nodes.forEach(node -> node.skewMillis = random.nextInt(-skew, skew + 1));
-    long first = cluster.now;
+    long first = cluster.now + 1;
     BitSet claimed = new BitSet();
     for (int step = 0; step < 150; step++) {
       MockCluster.Node node = cluster.nodes.get(random.nextInt(4));
@@ -154,10 +165,10 @@ class ArchiveTest {
       assertThat(restored.pools.stream()).containsAll(claimed.stream().boxed().toList());
       for (MockCluster.Write write : cluster.writes) {
         if (restored.writes.contains(write.stamp())) {
-          assertThat(write.realMillis()).isLessThanOrEqualTo(until + skew);
+          assertThat(write.realMillis()).isLessThan(until + skew);
           assertThat(restored.writes).containsAll(write.causes());
         } else {
-          assertThat(write.realMillis()).isGreaterThan(until - skew);
+          assertThat(write.realMillis()).isGreaterThanOrEqualTo(until - skew);
         }
       }
     }
@@ -172,8 +183,8 @@ class ArchiveTest {
     Stamp effect = write(1);
     read(0);
     assertThat(effect.timeMillis()).isLessThan(cause.timeMillis());
-    assertThat(restore(effect.timeMillis()).writes).isEmpty();
-    assertThat(restore(cause.timeMillis()).writes).containsOnly(cause, effect);
+    assertThat(restore(effect.timeMillis() + 1).writes).isEmpty();
+    assertThat(restore(cause.timeMillis() + 1).writes).containsOnly(cause, effect);
   }
 
   @Test
@@ -184,12 +195,15 @@ class ArchiveTest {
     write(0);
     write(1);
     read(0);
-    assertThat(restore(known.timeMillis()).writes).containsOnly(known);
-    assertThat(restore(known.timeMillis()).warnings).singleElement().asString().contains("out of the archive's reach");
+    assertThat(restore(known.timeMillis() + 1).writes).containsOnly(known);
+    assertThat(restore(known.timeMillis() + 1).warnings)
+        .singleElement()
+        .asString()
+        .contains("out of the archive's reach");
     cluster.heal(true);
     assertThat(read(0)).isEqualTo(SiteReader.Result.BLOCKED);
     assertThat(read(1)).isEqualTo(SiteReader.Result.HAS_EVERY_SITE);
-    assertThat(restore(known.timeMillis()).writes).containsOnly(late, known);
+    assertThat(restore(known.timeMillis() + 1).writes).containsOnly(late, known);
   }
 
   @Test
@@ -205,8 +219,8 @@ class ArchiveTest {
     assertThat(read(0)).isEqualTo(SiteReader.Result.BLOCKED);
     beginAnew(Start.Cause.GAP);
     read(0);
-    assertThat(restore(early.timeMillis()).writes).containsOnly(early);
-    assertThatThrownBy(() -> restore(late.timeMillis())).hasMessageContaining("has a gap");
+    assertThat(restore(early.timeMillis() + 1).writes).containsOnly(early);
+    assertThatThrownBy(() -> restore(late.timeMillis() + 1)).hasMessageContaining("has a gap");
     assertThat(restore(null).writes).containsOnly(early, late);
   }
 
@@ -232,10 +246,10 @@ class ArchiveTest {
     assertThatThrownBy(() -> restore(normal + 150)).hasMessageContaining("two moments");
     assertThat(recording.timeWentBack()).isTrue();
     backUp();
-    long afterBackup = cluster.now;
+    long afterBackup = cluster.now + 1;
     read(0);
     assertThat(restore(afterBackup).writes).containsOnly(early, later);
-    assertThat(restore(early.timeMillis()).writes).containsOnly(early);
+    assertThat(restore(early.timeMillis() + 1).writes).containsOnly(early);
   }
 
   @Test
@@ -248,8 +262,8 @@ class ArchiveTest {
     beginAnew(Start.Cause.LOSS);
     read(0);
     assertThatThrownBy(() -> restore(null)).hasMessageContaining("lost saved writes");
-    assertThat(restore(lost.timeMillis()).writes).containsOnly(lost);
-    assertThat(restore(cluster.now - 1).writes).containsOnly(next);
+    assertThat(restore(lost.timeMillis() + 1).writes).containsOnly(lost);
+    assertThat(restore(cluster.now).writes).containsOnly(next);
   }
 
   @Test
@@ -272,19 +286,21 @@ class ArchiveTest {
     int earlyRestores = 0;
     for (Path file : files(".changes", ".backup")) {
       byte[] sound = Files.readAllBytes(file);
-      List<byte[]> spoiled = new ArrayList<>(List.of(new byte[0], Arrays.copyOf(sound, sound.length - 1)));
+      List<byte[]> spoiled =
+          new ArrayList<>(List.of(new byte[0], Arrays.copyOf(sound, sound.length - 1)));
       for (int at = 0; file.toString().endsWith(".changes") && at < sound.length; at += 37) {
         spoiled.add(sound.clone());
         spoiled.getLast()[at] ^= 1;
       }
       for (byte[] bytes : spoiled) {
         Files.write(file, bytes);
-        assertThatThrownBy(() -> restore(null)).hasMessageContainingAll(file.getFileName().toString(), "damaged");
+        assertThatThrownBy(() -> restore(null))
+            .hasMessageContainingAll(file.getFileName().toString(), "damaged");
       }
       Files.delete(file);
       assertThatThrownBy(() -> restore(null)).hasMessageMatching(".*(is missing|no backup).*");
       if (!file.getFileName().toString().startsWith("000000000001")) {
-        assertThat(restore(early.timeMillis()).writes).containsOnly(early);
+        assertThat(restore(early.timeMillis() + 1).writes).containsOnly(early);
         earlyRestores++;
       }
       Files.write(file, sound);
@@ -352,13 +368,17 @@ class ArchiveTest {
       backUp();
     }
     assertThat(files(".backup")).hasSize(3);
-    assertThat(files(".changes").getFirst().getFileName().toString()).doesNotStartWith("000000000001");
+    assertThat(files(".changes").getFirst().getFileName().toString())
+        .doesNotStartWith("000000000001");
     assertThat(restore(cluster.now - DAY.toMillis()).writes).hasSize(4);
   }
 
   private List<Path> files(String... endings) throws IOException {
     try (Stream<Path> files = Files.list(path)) {
-      return files.filter(file -> Stream.of(endings).anyMatch(file.toString()::endsWith)).sorted().toList();
+      return files
+          .filter(file -> Stream.of(endings).anyMatch(file.toString()::endsWith))
+          .sorted()
+          .toList();
     }
   }
 }

@@ -1,45 +1,47 @@
 package dev.ratchet.archive;
 
-import java.util.ArrayList;
-import dev.ratchet.state.change.Author;
-import dev.ratchet.transfer.backup.BackupFile;
-import dev.ratchet.replication.record.Batch;
-import java.util.BitSet;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import dev.ratchet.model.Change;
-import java.util.stream.Collectors;
-import dev.ratchet.replication.record.Control;
+import dev.ratchet.archive.follow.Servers;
+import dev.ratchet.archive.wire.Envelope;
+import dev.ratchet.archive.wire.Heads;
+import dev.ratchet.archive.wire.News;
+import dev.ratchet.archive.wire.Source;
+import dev.ratchet.archive.wire.Standing;
+import dev.ratchet.archive.wire.Timeline;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DiskLimits;
-import dev.ratchet.archive.wire.Envelope;
 import dev.ratchet.disk.FileDisk;
-import java.nio.file.Files;
-import dev.ratchet.archive.wire.Heads;
-import java.io.IOException;
-import java.io.InputStream;
-import java.time.Instant;
-import java.util.stream.IntStream;
 import dev.ratchet.disk.JournalListener;
-import dev.ratchet.state.change.KeptValues;
-import java.util.List;
-import dev.ratchet.archive.wire.News;
-import dev.ratchet.state.change.Op;
-import java.nio.file.Path;
-import dev.ratchet.state.change.Payload;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.replication.log.Stretch;
+import dev.ratchet.replication.record.Batch;
+import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.state.change.Author;
+import dev.ratchet.state.change.KeptValues;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Payload;
 import dev.ratchet.state.change.Provenance;
-import dev.ratchet.model.RunId;
-import dev.ratchet.archive.follow.Servers;
+import dev.ratchet.transfer.backup.BackupFile;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
-import dev.ratchet.archive.wire.Source;
-import dev.ratchet.model.Stamp;
-import dev.ratchet.archive.wire.Standing;
-import dev.ratchet.replication.log.Stretch;
-import dev.ratchet.archive.wire.Timeline;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Two sites of two servers, which have journals and clocks and no entries. A site's share at once. */
+/**
+ * Two sites of two servers, which have journals and clocks and no entries. A site's share at once.
+ */
 final class MockCluster implements Servers {
   static final long START = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
 
@@ -88,15 +90,29 @@ final class MockCluster implements Servers {
   }
 
   List<Source> sources(String site) {
-    return nodes.stream().map(node -> node.source).filter(each -> each.site().startsWith(site)).toList();
+    return nodes.stream()
+        .map(node -> node.source)
+        .filter(each -> each.site().startsWith(site))
+        .toList();
   }
 
   Stamp write(Node node) {
     long date = ++now + node.skewMillis;
     List<Change> seen = node.journal.stream().filter(change -> !change.control()).toList();
-    long latest = seen.stream().mapToLong(change -> change.stamp().timeMillis()).reduce(date, Math::max);
-    Provenance provenance = new Provenance(new Author(1, Author.Command.NONE), "", List.of(), 0, List.of(), 0, KeptValues.NONE, latest - date);
-    Stamp stamp = originate(node, date, false, Payload.encode(List.of(new Op.Delete(now, 1L)), provenance));
+    long latest =
+        seen.stream().mapToLong(change -> change.stamp().timeMillis()).reduce(date, Math::max);
+    Provenance provenance =
+        new Provenance(
+            new Author(1, Author.Command.NONE),
+            "",
+            List.of(),
+            0,
+            List.of(),
+            0,
+            KeptValues.NONE,
+            latest - date);
+    Stamp stamp =
+        originate(node, date, false, Payload.encode(List.of(new Op.Delete(now, 1L)), provenance));
     writes.add(new Write(stamp, now, seen.stream().map(Change::stamp).collect(Collectors.toSet())));
     return stamp;
   }
@@ -109,7 +125,9 @@ final class MockCluster implements Servers {
   private Stamp originate(Node node, long date, boolean control, byte[] payload) {
     Stamp stamp = new Stamp(date, date, node.run, node.journal.size() + 1L);
     node.journal.add(new Change(stamp, node.heads().of(node.run), control, payload));
-    nodes.stream().filter(other -> !cut || other.source.site().equals(node.source.site())).forEach(other -> pull(other, node, false));
+    nodes.stream()
+        .filter(other -> !cut || other.source.site().equals(node.source.site()))
+        .forEach(other -> pull(other, node, false));
     return stamp;
   }
 
@@ -140,7 +158,10 @@ final class MockCluster implements Servers {
   }
 
   private Node reach(String url) throws IOException {
-    return nodes.stream().filter(node -> node.source.url().equals(url) && !node.down).findAny().orElseThrow(() -> new IOException("it is down"));
+    return nodes.stream()
+        .filter(node -> node.source.url().equals(url) && !node.down)
+        .findAny()
+        .orElseThrow(() -> new IOException("it is down"));
   }
 
   @Override
@@ -156,7 +177,15 @@ final class MockCluster implements Servers {
   @Override
   public Standing standing(String url, Standing.Question question) throws IOException {
     Node node = reach(url);
-    return new Standing(cluster(), timeline, node.run, ++now + node.skewMillis, sources(""), node.heads().all(), new BitSet(), !node.heads().hold(question.heads()));
+    return new Standing(
+        cluster(),
+        timeline,
+        node.run,
+        ++now + node.skewMillis,
+        sources(""),
+        node.heads().all(),
+        new BitSet(),
+        !node.heads().hold(question.heads()));
   }
 
   @Override
@@ -167,20 +196,39 @@ final class MockCluster implements Servers {
     int end = Math.min(node.journal.size(), (int) question.afterUsn() + 7);
     for (int usn = (int) question.afterUsn() + 1; usn <= end; usn++) {
       Change change = node.journal.get(usn - 1);
-      stretches.add(node.mounted.get(usn)
-          ? new Stretch(new PlainChanges(List.of()), List.of(position(change)), usn)
-          : new Stretch(new PlainChanges(List.of(change)), List.of(), usn));
+      stretches.add(
+          node.mounted.get(usn)
+              ? new Stretch(new PlainChanges(List.of()), List.of(position(change)), usn)
+              : new Stretch(new PlainChanges(List.of(change)), List.of(), usn));
     }
-    News.Goal goal = new News.Goal(node.journal.size(), millis, !cut, List.of("site0", "site1"), !node.heads().hold(question.heads()));
-    return News.read(Envelope.of(new News(timeline, node.run, question.afterUsn(), stretches, question.goalUsn() == 0 ? goal : null, millis)::write).open());
+    News.Goal goal =
+        new News.Goal(
+            node.journal.size(),
+            millis,
+            !cut,
+            List.of("site0", "site1"),
+            !node.heads().hold(question.heads()));
+    return News.read(
+        Envelope.of(
+                new News(
+                        timeline,
+                        node.run,
+                        question.afterUsn(),
+                        stretches,
+                        question.goalUsn() == 0 ? goal : null,
+                        millis)
+                    ::write)
+            .open());
   }
 
   @Override
   public InputStream backup(String url) throws IOException {
     Path data = Files.createTempDirectory(scratch, "server");
-    try (DataDirectory directory = new DataDirectory(data, cluster(), DiskLimits.of(Long.MAX_VALUE, 0));
+    try (DataDirectory directory =
+            new DataDirectory(data, cluster(), DiskLimits.of(Long.MAX_VALUE, 0));
         FileDisk disk = directory.open(directory.current(), JournalListener.NONE)) {
-      disk.journal().append(new Batch(0, now, List.copyOf(reach(url).journal), List.of(), List.of(), null));
+      disk.journal()
+          .append(new Batch(0, now, List.copyOf(reach(url).journal), List.of(), List.of(), null));
       disk.journal().awaitSync();
     }
     ByteArrayOutputStream out = new ByteArrayOutputStream();

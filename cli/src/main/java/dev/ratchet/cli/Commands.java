@@ -1,8 +1,8 @@
 package dev.ratchet.cli;
 
-import dev.ratchet.cli.copy.ArchiveCommand;
 import dev.ratchet.bench.command.BenchCommand;
 import dev.ratchet.bench.command.DemoCommand;
+import dev.ratchet.cli.copy.ArchiveCommand;
 import dev.ratchet.cli.copy.BackupCommand;
 import dev.ratchet.cli.copy.BackupKeyCommand;
 import dev.ratchet.cli.copy.ExportCommand;
@@ -71,8 +71,8 @@ final class Commands {
           "token",
           "backup",
           "backup-key",
-"archive",
-"restore",
+          "archive",
+          "restore",
           "export",
           "follow",
           "lab",
@@ -113,7 +113,7 @@ final class Commands {
       case "backup" -> new BackupCommand();
       case "backup-key" -> new BackupKeyCommand();
       case "archive" -> new ArchiveCommand();
- case "restore" -> new RestoreCommand();
+      case "restore" -> new RestoreCommand();
       case "export" -> new ExportCommand();
       case "follow" -> FollowCommand.spec();
       case "lab" -> new LabCommand();

@@ -37,7 +37,10 @@ public final class DirectoryLock {
   }
 
   public static Closeable forArchive(Path folder) throws IOException {
-    return take(FileChannel.open(folder.resolve(FILE), CREATE, WRITE), false, "another archive is running in " + folder);
+    return take(
+        FileChannel.open(folder.resolve(FILE), CREATE, WRITE),
+        false,
+        "another archive is running in " + folder);
   }
 
   /** Writes nothing. A backup, or a state that was set aside, has no lock to take. */

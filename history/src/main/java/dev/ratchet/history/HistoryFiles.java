@@ -1,6 +1,5 @@
 package dev.ratchet.history;
 
-import org.rocksdb.Checkpoint;
 import dev.ratchet.store.StoreClosedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +12,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
@@ -160,12 +160,13 @@ final class HistoryFiles implements AutoCloseable {
   }
 
   void checkpoint(Path newFolder) {
-    var _ = whileOpen(() -> {
-      try (Checkpoint checkpoint = Checkpoint.create(db)) {
-        checkpoint.createCheckpoint(newFolder.toString());
-        return true;
-      }
-    });
+    var _ =
+        whileOpen(() -> {
+          try (Checkpoint checkpoint = Checkpoint.create(db)) {
+            checkpoint.createCheckpoint(newFolder.toString());
+            return true;
+          }
+        });
   }
 
   long bytesBetween(byte[] from, byte[] to) {

@@ -1,17 +1,18 @@
 package dev.ratchet.system;
 
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.nio.file.Path;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
-import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ArchiveCommandTest {
   @TempDir Path scratch;
@@ -25,8 +26,18 @@ class ArchiveCommandTest {
 
   private void startTheArchive(Path folder, Path key) throws IOException {
     Path log = Files.createTempFile(scratch, "archive", ".log");
-    archive = new ProcessBuilder(Programs.ROOT.resolve("ratchet").toString(), "archive", folder.toString(), "--to", key + ".pub", "--lab", cluster.lab().directory().toString())
-        .redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    archive =
+        new ProcessBuilder(
+                Programs.ROOT.resolve("ratchet").toString(),
+                "archive",
+                folder.toString(),
+                "--to",
+                key + ".pub",
+                "--lab",
+                cluster.lab().directory().toString())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
     Cluster.eventually(() -> assertThat(Files.readString(log)).contains("In step"));
   }
 
@@ -41,31 +52,74 @@ class ArchiveCommandTest {
     cluster.ratchet("archive", folder).failsWith("another archive is running");
     killTheArchive();
     cluster.modify("s1", People.delete("leaver") + People.add("cat")).ok();
-    Instant moment = Instant.now();
-    cluster.modify("s0", People.delete("ann") + People.replace("bob", "nsAccountLock", "true") + People.replace("cat", "userPassword", "a-long-new-password") + People.add("late")).ok();
+    Instant moment = Instant.now().plusMillis(1);
+    Cluster.eventually(() -> assertThat(Instant.now()).isAfter(moment));
+    cluster
+        .modify(
+            "s0",
+            People.delete("ann")
+                + People.replace("bob", "nsAccountLock", "true")
+                + People.replace("cat", "userPassword", "a-long-new-password")
+                + People.add("late"))
+        .ok();
     startTheArchive(folder, key);
     killTheArchive();
     try (Stream<Path> files = Files.list(folder)) {
-      assertThat(files).allSatisfy(file -> assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).doesNotContain("ARGON2", "fernwood"));
+      assertThat(files)
+          .allSatisfy(file ->
+              assertThat(Files.readString(file, StandardCharsets.ISO_8859_1))
+                  .doesNotContain("ARGON2", "fernwood"));
     }
 
     Programs.ratchet("export", "--archive", folder).failsWith("is encrypted");
-    assertThat(Programs.ratchet("export", "--archive", folder, "--key", key).ok()).contains("uid: late").doesNotContain("uid: ann");
-    assertThat(cluster.ratchet("recover", "--archive", folder, "--until", moment, "--key", key, People.dn("ann")).ok()).contains("undeleted");
+    assertThat(Programs.ratchet("export", "--archive", folder, "--key", key).ok())
+        .contains("uid: late")
+        .doesNotContain("uid: ann");
+    assertThat(
+            cluster
+                .ratchet(
+                    "recover",
+                    "--archive",
+                    folder,
+                    "--until",
+                    moment,
+                    "--key",
+                    key,
+                    People.dn("ann"))
+                .ok())
+        .contains("undeleted");
 
     cluster.lab("kill", "s0", "s1").ok();
     for (String server : List.of("s0", "s1")) {
       Path home = cluster.lab().directory().resolve(server);
       Files.move(home.resolve("data"), home.resolve("data.old"));
     }
-    assertThat(Programs.ratchet("restore", "--whole", "--archive", folder, "--until", moment, "--key", key, "--config", cluster.lab().directory().resolve("s0/ratchet.conf")).ok())
-        .contains(People.dn("ann") + "  deleted", People.dn("bob") + "  disabled", People.dn("cat") + "  password reset")
+    assertThat(
+            Programs.ratchet(
+                    "restore",
+                    "--whole",
+                    "--archive",
+                    folder,
+                    "--until",
+                    moment,
+                    "--key",
+                    key,
+                    "--config",
+                    cluster.lab().directory().resolve("s0/ratchet.conf"))
+                .ok())
+        .contains(
+            People.dn("ann") + "  deleted",
+            People.dn("bob") + "  disabled",
+            People.dn("cat") + "  password reset")
         .doesNotContain("leaver");
     assertThat(cluster.lab().directory().resolve("s0/data/history")).isNotEmptyDirectory();
     cluster.lab("start", "s0", "s1").ok();
     cluster.awaitServing("s0", "s1");
-    assertThat(cluster.values("s1", "(&(uid=*)(!(nsAccountLock=true)))", "uid")).containsOnly("ann", "bob", "cat");
+    assertThat(cluster.values("s1", "(&(uid=*)(!(nsAccountLock=true)))", "uid"))
+        .containsOnly("ann", "bob", "cat");
     assertThat(cluster.ratchet("history", People.dn("leaver")).ok()).contains("add", "delete");
-    assertThat(cluster.ratchet("history", People.dn("ann")).ok()).contains("add").doesNotContain("delete");
+    assertThat(cluster.ratchet("history", People.dn("ann")).ok())
+        .contains("add")
+        .doesNotContain("delete");
   }
 }

@@ -29,6 +29,10 @@ class FleetGuideTest {
       ssh ldap7 'sed s/=.:7389/=ldap8:7389/ /etc/ratchet/ratchet.conf >/new.conf; ! ratchet status --check --config /new.conf 2>&1'
       ssh ldap1 'test ! -e /etc/ratchet/credentials/admin-password -a ! -e /etc/ratchet/credentials-authority/ca-key.pem'
       play() { ansible-playbook -i inventory.yml /usr/share/ratchet/ansible/fleet.yml --limit ldap1.example.org "$@"; }
+      ratchet backup-key safe/backup
+      echo 'ratchet_archive: { hosts: { vault.example.org: { ratchet_package: /mnt/ratchet.deb, ratchet_system_packages: [] } } }' >>inventory.yml
+      ansible-playbook -i inventory.yml /usr/share/ratchet/ansible/fleet.yml --limit vault.example.org
+      ssh vault 'timeout 200 sh -c "until grep In.step /var/log/ratchet-archive.log; do sleep 0.2; done"'
       play -e ratchet_founder=ldap1.example.org -e '{ratchet_config: {cache-size: lots}}' || echo "A bad file was refused."
       ssh ldap1 ratchet settings check /etc/ratchet/ratchet.conf
       """;
@@ -60,7 +64,8 @@ class FleetGuideTest {
                     "ldap2",
                     "ldap4",
                     "ldap5",
-                    "ldap7")
+                    "ldap7",
+                    "vault")
                 .ok())
         .contains(
             "4 of 4 serving in 2 sites",
@@ -68,6 +73,7 @@ class FleetGuideTest {
             "ldap8:7389, is not in the cluster",
             "size-limit = 5000",
             "5 of 5 serving in 2 sites",
+            "In step",
             "cache-size is 'lots'",
             "A bad file was refused.")
         .containsPattern("changed=0 +unreachable=0 +failed=1");

@@ -302,7 +302,8 @@ final class Attempt implements Write {
       }
     }
     preRead = job.options().preRead() ? before : null;
-    byte[] payload = encode(ops, stamp.timeMillis() - date, writer.noteDate(stamp.timeMillis(), draft.format()));
+    byte[] payload =
+        encode(ops, stamp.timeMillis() - date, writer.noteDate(stamp.timeMillis(), draft.format()));
     Invariant.check(Payload.format(payload) <= draft.format(), "every server can read a change");
     job.guard().confirm();
     if (number != Draft.NO_ID) {
@@ -405,7 +406,8 @@ final class Attempt implements Write {
                   waitedMillis,
                   job.wholeSets(),
                   job.options().requester().forwardId(),
-                  kept, leadMillis));
+                  kept,
+                  leadMillis));
       if (payload.length <= ChangeSize.MAX_BYTES) {
         return payload;
       }

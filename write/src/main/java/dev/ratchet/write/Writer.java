@@ -1,17 +1,17 @@
 package dev.ratchet.write;
 
-import dev.ratchet.model.Format;
-import dev.ratchet.state.change.Provenance;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.dynamic.DynamicGroups;
 import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.Change;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.model.RunId;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.state.change.Provenance;
 import dev.ratchet.store.StoreClosedException;
 import dev.ratchet.write.request.Mod;
 import dev.ratchet.write.request.ParsedWrite;
@@ -81,7 +81,7 @@ public final class Writer implements AutoCloseable {
   private final ExecutorService retryThreads;
   private final AtomicInteger unfinished = new AtomicInteger();
   private long latestDate;
- private long trimAtUsn;
+  private long trimAtUsn;
   private long trimAtBytes;
   private volatile boolean refusing;
   private volatile String serverName = "";
@@ -179,7 +179,7 @@ public final class Writer implements AutoCloseable {
   public void journaled(long usn, Change change) {
     if (!change.control()) {
       latestDate = Math.max(latestDate, change.stamp().timeMillis());
- chores.repairs.journaled(usn, change);
+      chores.repairs.journaled(usn, change);
       pauses.changeMadeAt(change.stamp().timeMillis());
       lateWrites.journaled(usn, change);
       rivals.journaled(change, replica.timeMillis());
@@ -289,7 +289,9 @@ public final class Writer implements AutoCloseable {
     return undecided;
   }
 
-  /** Returns the {@link Provenance#leadMillis} of a write of that date. For the replica's thread. */
+  /**
+   * Returns the {@link Provenance#leadMillis} of a write of that date. For the replica's thread.
+   */
   long noteDate(long millis, int format) {
     latestDate = Math.max(latestDate, millis);
     return format >= Format.SIXTH ? latestDate - millis : 0;

@@ -57,6 +57,19 @@ class ProvenanceTest extends TwoStores {
         .containsExactly(new Edit.Member(MemberKind.MEMBER, east.entry(BOB).id(), true));
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 0", "6, 7"})
+  void aWriteSaysHowFarItsCausesAreDatedAheadOfIt(int format, int lead) {
+    east.core.format = format;
+    west.core.pass(7);
+    save(west, modify(BOB, "replace: sn|sn: Cause"));
+    east.core.pull(west.core);
+    east.save(modify(ANN, "replace: sn|sn: Effect"));
+    assertThat(last().leadMillis()).isEqualTo(lead);
+    save(east, modify(ANN, "replace: sn|sn: Later"));
+    assertThat(last().leadMillis()).isZero();
+  }
+
   private List<Prior> priors() {
     return last().overwritten().getFirst().edits();
   }

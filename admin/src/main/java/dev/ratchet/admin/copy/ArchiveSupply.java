@@ -1,35 +1,37 @@
 package dev.ratchet.admin.copy;
 
-import dev.ratchet.archive.wire.Standing;
-import dev.ratchet.archive.wire.Timeline;
+import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.http.AdminRequest;
-import dev.ratchet.archive.wire.ArchiveMarks;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.ratchet.archive.wire.Envelope;
-import dev.ratchet.model.Format;
-import java.util.function.Function;
-import dev.ratchet.archive.wire.Heads;
 import dev.ratchet.admin.http.HttpRefusal;
-import dev.ratchet.replication.ledger.Ledger;
-import java.util.List;
-import dev.ratchet.archive.wire.News;
-import dev.ratchet.replication.record.Position;
-import dev.ratchet.replication.Replica;
-import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.admin.status.ReplicaPositions;
 import dev.ratchet.admin.status.Replicas;
-import dev.ratchet.model.RunId;
-import dev.ratchet.server.Server;
-import dev.ratchet.replication.record.ServerEntry;
-import dev.ratchet.server.ServingParts;
-import dev.ratchet.model.SessionToken;
+import dev.ratchet.archive.wire.ArchiveMarks;
+import dev.ratchet.archive.wire.Envelope;
+import dev.ratchet.archive.wire.Heads;
+import dev.ratchet.archive.wire.News;
 import dev.ratchet.archive.wire.Source;
+import dev.ratchet.archive.wire.Standing;
+import dev.ratchet.archive.wire.Timeline;
+import dev.ratchet.model.Format;
+import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.SessionToken;
+import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.log.Stretch;
+import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.security.policy.Caller;
+import dev.ratchet.server.Server;
+import dev.ratchet.server.ServingParts;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import dev.ratchet.admin.api.Messages.Note;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** What a server gives an archive. It remembers nothing of it, and no write waits for it. */
 public final class ArchiveSupply {
@@ -56,28 +58,43 @@ public final class ArchiveSupply {
 
   public Envelope standing(AdminRequest request) {
     Standing.Question question = Standing.Question.read(request.body(Envelope.class).open());
-    record Journaled(long usn, Timeline timeline, List<Position> heads, BitSet pools, boolean holdsAll) {}
-    Journaled now = ask(replica -> {
-      ArchiveMarks.report(replica, question);
-      Ledger ledger = replica.ledger();
-      return new Journaled(ledger.lastUsn(), Timeline.of(ledger),
-          question.wantsHeads() ? ledger.vector().headsSince(0) : List.of(),
-          question.wantsHeads() ? ledger.claims().takenAndNext(0, List.of()) : new BitSet(),
-          ledger.vector().holds(question.heads()));
-    });
+    record Journaled(
+        long usn, Timeline timeline, List<Position> heads, BitSet pools, boolean holdsAll) {}
+    Journaled now =
+        ask(replica -> {
+          ArchiveMarks.report(replica, question);
+          Ledger ledger = replica.ledger();
+          return new Journaled(
+              ledger.lastUsn(),
+              Timeline.of(ledger),
+              question.wantsHeads() ? ledger.vector().headsSince(0) : List.of(),
+              question.wantsHeads() ? ledger.claims().takenAndNext(0, List.of()) : new BitSet(),
+              ledger.vector().holds(question.heads()));
+        });
     awaitCommon(now.usn);
-    return Envelope.of(new Standing(server.secret().clusterId().toString(), now.timeline, name(), time(), sources(), now.heads, now.pools, !now.holdsAll)::write);
+    return Envelope.of(
+        new Standing(
+                server.secret().clusterId().toString(),
+                now.timeline,
+                name(),
+                time(),
+                sources(),
+                now.heads,
+                now.pools,
+                !now.holdsAll)
+            ::write);
   }
 
-  public Envelope changes(AdminRequest request) {
+  public Envelope changes(AdminRequest request, Supplier<Caller> caller) {
     News.Question question = News.Question.read(request.body(Envelope.class).open());
     Timeline timeline = ask(replica -> Timeline.of(replica.ledger()));
     if (!question.run().equals(name())) {
-      run.security().recordCopy("archive", request.client().address());
+      run.security().recordCopy("archive", caller.get(), request.client().address());
       return Envelope.of(new News(timeline, name(), 0, List.of(), null, time())::write);
     }
     News.Goal goal = question.goalUsn() == 0 ? newGoal(question.heads()) : null;
-    long untilUsn = goal == null ? Math.min(question.goalUsn(), run.directory().seenUsn()) : goal.usn();
+    long untilUsn =
+        goal == null ? Math.min(question.goalUsn(), run.directory().seenUsn()) : goal.usn();
     long afterUsn = firstLacked(question);
     List<Stretch> stretches = new ArrayList<>();
     for (long usn = afterUsn, weight = 0; usn < untilUsn && weight < ANSWER_WEIGHT; ) {
@@ -92,10 +109,11 @@ public final class ArchiveSupply {
   }
 
   public Note retire() {
-    awaitCommon(ask(replica -> {
-      ArchiveMarks.retire(replica);
-      return replica.ledger().lastUsn();
-    }));
+    awaitCommon(
+        ask(replica -> {
+          ArchiveMarks.retire(replica);
+          return replica.ledger().lastUsn();
+        }));
     return new Note("The cluster no longer expects an archive, until one runs again.");
   }
 
@@ -103,11 +121,19 @@ public final class ArchiveSupply {
     long millis = time();
     CompletableFuture<Boolean> others = new CompletableFuture<>();
     handle.catchUp(others::complete);
-    boolean everySite = others.completeOnTimeout(false, OTHER_SITES.toMillis(), TimeUnit.MILLISECONDS).join();
-    long usn = SessionToken.parse(new ReplicaPositions(replicas).positionOfSite().tokens().getFirst()).usn();
+    boolean everySite =
+        others.completeOnTimeout(false, OTHER_SITES.toMillis(), TimeUnit.MILLISECONDS).join();
+    long usn =
+        SessionToken.parse(new ReplicaPositions(replicas).positionOfSite().tokens().getFirst())
+            .usn();
     awaitCommon(usn);
-    return ask(replica -> new News.Goal(usn, millis, everySite,
-        List.copyOf(replica.ledger().roster().layout().sites().keySet()), !replica.vector().holds(theirs)));
+    return ask(replica ->
+        new News.Goal(
+            usn,
+            millis,
+            everySite,
+            List.copyOf(replica.ledger().roster().layout().sites().keySet()),
+            !replica.vector().holds(theirs)));
   }
 
   private long firstLacked(News.Question question) {
@@ -117,7 +143,10 @@ public final class ArchiveSupply {
     Heads theirs = new Heads(question.heads());
     return ask(replica -> {
       Ledger ledger = replica.ledger();
-      long usn = theirs.hold(ledger.trimmedHeads()) ? Math.max(question.afterUsn(), ledger.trimmedUsn()) : question.afterUsn();
+      long usn =
+          theirs.hold(ledger.trimmedHeads())
+              ? Math.max(question.afterUsn(), ledger.trimmedUsn())
+              : question.afterUsn();
       return usn < ledger.trimmedUsn() ? usn : run.journal().skip(usn, theirs::of);
     });
   }
@@ -132,8 +161,14 @@ public final class ArchiveSupply {
   }
 
   private List<Source> sources() {
-    List<String> keepers = server.history().orElseThrow(HttpRefusal::notServing).keepers().stream().map(ServerEntry::address).toList();
-    return replicas.members().stream().map(each -> new Source(each.name(), each.site(), each.adminUrl(), keepers.contains(each.address()))).toList();
+    List<String> keepers =
+        server.history().orElseThrow(HttpRefusal::notServing).keepers().stream()
+            .map(ServerEntry::address)
+            .toList();
+    return replicas.members().stream()
+        .map(each ->
+            new Source(each.name(), each.site(), each.adminUrl(), keepers.contains(each.address())))
+        .toList();
   }
 
   private RunId name() {

@@ -1,6 +1,5 @@
 package dev.ratchet.admin.copy;
 
-import dev.ratchet.disk.DataDirectory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
@@ -8,6 +7,7 @@ import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.http.Reply;
+import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.interop.exporting.Exporter;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.server.Server;
@@ -46,7 +46,10 @@ public final class Copies {
             lackingSites);
     return stream(
         server,
-        lackingSites, withHistory, Reply.BINARY, (checkpoint, sink) -> BackupFile.write(manifest, checkpoint, sink::open));
+        lackingSites,
+        withHistory,
+        Reply.BINARY,
+        (checkpoint, sink) -> BackupFile.write(manifest, checkpoint, sink::open));
   }
 
   /** Compressing costs less than sending all of the text in small chunks, even on one machine. */
@@ -55,7 +58,9 @@ public final class Copies {
     long now = server.handle().orElseThrow(HttpRefusal::notServing).timeMillis();
     return stream(
         server,
-        lackingSites, /* withHistory= */ false, compressed ? ClusterAccess.ZSTD : Reply.BINARY,
+        lackingSites,
+        /* withHistory= */ false,
+        compressed ? ClusterAccess.ZSTD : Reply.BINARY,
         (checkpoint, sink) -> {
           OutputStream out = sink.open(Reply.UNKNOWN_LENGTH);
           if (compressed) {
@@ -92,7 +97,8 @@ public final class Copies {
   }
 
   /** The server's next start sweeps away a checkpoint of this name that a crash has left. */
-  private static Reply stream(Server server, List<String> lackingSites, boolean withHistory, String type, Use use) {
+  private static Reply stream(
+      Server server, List<String> lackingSites, boolean withHistory, String type, Use use) {
     if (!server.serving()) {
       throw HttpRefusal.notServing();
     }
@@ -106,11 +112,14 @@ public final class Copies {
           Path checkpoint = server.config().data().resolve("tmp-" + UUID.randomUUID());
           try {
             if (withHistory) {
-  // First, so that it has no change that the journal lacks.
-  DataDirectory.createPrivate(checkpoint);
-  server.history().orElseThrow(HttpRefusal::notServing).checkpoint(DataDirectory.historyIn(checkpoint));
-}
-server.checkpoint(checkpoint).join();
+              // First, so that it has no change that the journal lacks.
+              DataDirectory.createPrivate(checkpoint);
+              server
+                  .history()
+                  .orElseThrow(HttpRefusal::notServing)
+                  .checkpoint(DataDirectory.historyIn(checkpoint));
+            }
+            server.checkpoint(checkpoint).join();
             use.of(checkpoint, sink);
           } catch (CompletionException e) {
             throw e.getCause() instanceof UncheckedIOException failure

@@ -1,11 +1,11 @@
 package dev.ratchet.admin.status;
 
-import dev.ratchet.archive.wire.ArchiveMarks;
 import static java.util.Map.entry;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.ratchet.admin.http.HttpRefusal;
+import dev.ratchet.archive.wire.ArchiveMarks;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.ldap.message.RequestKind;
 import dev.ratchet.ldap.serving.LdapMetrics;
@@ -96,9 +96,16 @@ public final class Metrics {
       m.reach(status.inSite(), status.lastUsn());
       m.links(status, server.traffic());
       ArchiveMarks archive = replicas.archive();
-      m.value("archive_behind", archive.isBehind() ? 1 : 0, "Whether the archive is over a minute behind.");
-      m.value("archive_gap", archive.hasRecentGap() ? 1 : 0, "Whether it has had a gap within a day.");
-      m.value("archive_in_step_timestamp_seconds", archive.inStepMillis() / 1000, "When it last reported having every write, or 0.");
+      m.value(
+          "archive_behind",
+          archive.isBehind() ? 1 : 0,
+          "Whether the archive is over a minute behind.");
+      m.value(
+          "archive_gap", archive.hasRecentGap() ? 1 : 0, "Whether it has had a gap within a day.");
+      m.value(
+          "archive_in_step_timestamp_seconds",
+          archive.inStepMillis() / 1000,
+          "When it last reported having every write, or 0.");
       m.value(
           "removed_servers_with_secret",
           replicas.removedWithSecret().size(),

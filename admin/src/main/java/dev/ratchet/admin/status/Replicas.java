@@ -1,6 +1,5 @@
 package dev.ratchet.admin.status;
 
-import dev.ratchet.archive.wire.ArchiveMarks;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.Event;
 import dev.ratchet.admin.api.Messages.Events;
@@ -8,6 +7,7 @@ import dev.ratchet.admin.api.Reach;
 import dev.ratchet.admin.api.RosterReport;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.http.HttpRefusal;
+import dev.ratchet.archive.wire.ArchiveMarks;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.verify.ConflictReport;
 import dev.ratchet.model.Format;
@@ -150,7 +150,10 @@ public final class Replicas {
     ReplicaStatus status;
     List<String> removed;
     List<Member> everyone;
-    ServerReport.Downtime downtime; ArchiveMarks archive; try { archive = archive();
+    ServerReport.Downtime downtime;
+    ArchiveMarks archive;
+    try {
+      archive = archive();
       status = status();
       removed = removedWithSecret();
       everyone = possibleCertificateOwners();
@@ -235,15 +238,17 @@ public final class Replicas {
         : List.of();
   }
 
-  ArchiveMarks archive() { return ask(ArchiveMarks::of); }
+  ArchiveMarks archive() {
+    return ask(ArchiveMarks::of);
+  }
 
- private List<String> warnings(ReplicaStatus status, ArchiveMarks archive) {
+  private List<String> warnings(ReplicaStatus status, ArchiveMarks archive) {
     List<String> warnings =
         new ArrayList<>(server.hasTokenSource() ? List.of() : List.of(NO_TOKEN));
     warnings.addAll(status.warnings());
     warnings.addAll(server.clusterSettings().faults());
     warnings.addAll(archive.warnings());
- warnings.add(syslogTrouble);
+    warnings.add(syslogTrouble);
     warnings.add(StartUpCache.warning());
     warnings.removeIf(String::isEmpty);
     return warnings;

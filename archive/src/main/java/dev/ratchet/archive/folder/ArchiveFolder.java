@@ -1,19 +1,19 @@
 package dev.ratchet.archive.folder;
 
-import java.util.ArrayList;
-import java.io.ByteArrayOutputStream;
-import dev.ratchet.model.ByteWriter;
-import java.io.Closeable;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DirectoryLock;
-import java.nio.file.Files;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.replication.record.PackedChanges;
+import dev.ratchet.transfer.backup.Output;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.ratchet.transfer.backup.Output;
-import java.io.OutputStream;
-import dev.ratchet.replication.record.PackedChanges;
-import java.nio.file.Path;
 
 /**
  * The folder of a running archive. Files are only added and removed, whole, and each is durable
@@ -29,13 +29,15 @@ public final class ArchiveFolder implements Closeable {
   private int lastChecksum;
 
   /** Each so many pieces are joined into one file. */
-  public ArchiveFolder(Path path, @Nullable Encryption encryption, int piecesToJoin) throws IOException {
+  public ArchiveFolder(Path path, @Nullable Encryption encryption, int piecesToJoin)
+      throws IOException {
     this.path = path;
     this.encryption = encryption;
     this.piecesToJoin = piecesToJoin;
     DataDirectory.createPrivate(path);
     lock = DirectoryLock.forArchive(path);
-    try (var partial = Files.newDirectoryStream(path, "[0-9]*.{changes,backup,end}.*" + Output.PARTIAL)) {
+    try (var partial =
+        Files.newDirectoryStream(path, "[0-9]*.{changes,backup,end}.*" + Output.PARTIAL)) {
       for (Path file : partial) {
         Files.delete(file);
       }
@@ -59,7 +61,8 @@ public final class ArchiveFolder implements Closeable {
       byte[] plain = new ByteWriter().list(changes, PackedChanges::write).toArray();
       asStored(out -> out.write(plain)).writeTo(body);
     }
-    byte[] bytes = StoredPiece.encode(last + 1, lastChecksum, piece, encryption != null, body.toByteArray());
+    byte[] bytes =
+        StoredPiece.encode(last + 1, lastChecksum, piece, encryption != null, body.toByteArray());
     Listing.PieceFile file = new Listing.PieceFile(last + 1, last + 1);
     add(file.name(), out -> out.write(bytes));
     lastChecksum = StoredPiece.checksumOf(bytes);
@@ -73,11 +76,13 @@ public final class ArchiveFolder implements Closeable {
   }
 
   private void join() throws IOException {
-    add(new Listing.PieceFile(unjoined.getFirst().first(), last).name(), out -> {
-      for (Listing.PieceFile part : unjoined) {
-        Files.copy(path.resolve(part.name()), out);
-      }
-    });
+    add(
+        new Listing.PieceFile(unjoined.getFirst().first(), last).name(),
+        out -> {
+          for (Listing.PieceFile part : unjoined) {
+            Files.copy(path.resolve(part.name()), out);
+          }
+        });
     for (Listing.PieceFile part : unjoined) {
       Files.delete(path.resolve(part.name()));
     }
@@ -98,7 +103,12 @@ public final class ArchiveFolder implements Closeable {
   /** Deletes what no restore to that time or a later one needs. */
   public void dropBefore(long millis) throws IOException {
     Listing listing = list();
-    long kept = listing.bases().stream().takeWhile(base -> base.millis() <= millis).mapToLong(Base::start).max().orElse(0);
+    long kept =
+        listing.bases().stream()
+            .takeWhile(base -> base.millis() <= millis)
+            .mapToLong(Base::start)
+            .max()
+            .orElse(0);
     for (Base base : listing.bases()) {
       if (base.start() < kept) {
         delete(base);
@@ -121,11 +131,13 @@ public final class ArchiveFolder implements Closeable {
   }
 
   private void add(String name, Encryption.Content content) throws IOException {
-    Output.add(path.resolve(name), partial -> {
-      try (OutputStream out = Files.newOutputStream(partial)) {
-        content.writeTo(out);
-      }
-    });
+    Output.add(
+        path.resolve(name),
+        partial -> {
+          try (OutputStream out = Files.newOutputStream(partial)) {
+            content.writeTo(out);
+          }
+        });
   }
 
   @Override

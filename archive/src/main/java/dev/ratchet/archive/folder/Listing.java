@@ -1,12 +1,12 @@
 package dev.ratchet.archive.folder;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
-import java.nio.file.Path;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -65,7 +65,10 @@ public record Listing(Path folder, List<Base> bases, List<PieceFile> files, List
 
   /** The highest number that a piece is known to have had, or 0. */
   public long last() {
-    return Stream.of(files.stream().map(PieceFile::last), ends.stream(), bases.stream().map(Base::start))
-        .flatMap(numbers -> numbers).max(Long::compare).orElse(0L);
+    return Stream.of(
+            files.stream().map(PieceFile::last), ends.stream(), bases.stream().map(Base::start))
+        .flatMap(numbers -> numbers)
+        .max(Long::compare)
+        .orElse(0L);
   }
 }

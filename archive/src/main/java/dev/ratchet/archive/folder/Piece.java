@@ -1,11 +1,11 @@
 package dev.ratchet.archive.folder;
 
-import java.util.BitSet;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.replication.record.Position;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.ratchet.replication.record.Position;
 
 /**
  * What is known of about a second of the archive without a key. It holds no directory text.
@@ -17,14 +17,28 @@ import dev.ratchet.replication.record.Position;
  * @param pools the ID pools that they claim
  * @param base a backup that was finished meanwhile
  */
-public record Piece(long millis, long oneSiteMillis, long allSitesMillis, List<Position> heads, BitSet pools, @Nullable Start start, @Nullable Base base) {
+public record Piece(
+    long millis,
+    long oneSiteMillis,
+    long allSitesMillis,
+    List<Position> heads,
+    BitSet pools,
+    @Nullable Start start,
+    @Nullable Base base) {
   /** Whether the changes from here on do not follow those before. */
   public boolean breaks() {
     return start != null && start.cause() != Start.Cause.NEXT_BACKUP;
   }
 
   static Piece read(ByteReader in) {
-    return new Piece(in.varLong(), in.varLong(), in.varLong(), in.list(Position::read), readPools(in), in.flag() ? Start.read(in) : null, in.flag() ? Base.read(in) : null);
+    return new Piece(
+        in.varLong(),
+        in.varLong(),
+        in.varLong(),
+        in.list(Position::read),
+        readPools(in),
+        in.flag() ? Start.read(in) : null,
+        in.flag() ? Base.read(in) : null);
   }
 
   private static BitSet readPools(ByteReader in) {

@@ -1,14 +1,14 @@
 package dev.ratchet.archive.folder;
 
-import java.nio.channels.FileChannel;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.nio.file.Path;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Reads an archive's pieces in order, while its process may be adding and joining files. */
 public final class PieceReader implements AutoCloseable {
@@ -60,7 +60,8 @@ public final class PieceReader implements AutoCloseable {
       while (found.number() < wanted) {
         found = StoredPiece.read(channel, found.end());
       }
-      if (found.number() != wanted || (before != null && !found.piece().breaks() && found.previous() != before.checksum())) {
+      if (found.number() != wanted
+          || (before != null && !found.piece().breaks() && found.previous() != before.checksum())) {
         throw new IOException("it does not follow the file before it");
       }
     } catch (IOException e) {
@@ -92,7 +93,8 @@ public final class PieceReader implements AutoCloseable {
       if (!tryToOpen()) {
         long first = wanted;
         wanted = Objects.requireNonNullElse(files.higherKey(wanted), last + 1);
-        throw new Flaw(folder.resolve(new Listing.PieceFile(first, wanted - 1).name()) + " is missing");
+        throw new Flaw(
+            folder.resolve(new Listing.PieceFile(first, wanted - 1).name()) + " is missing");
       }
     }
     return 0;

@@ -6,13 +6,14 @@ import dev.ratchet.model.ByteWriter;
 import java.util.List;
 
 /**
- * A piece from which the archive can be read without those before it. A backup belongs to each.
- * Its piece has every head, and every ID pool that the archive has seen.
+ * A piece from which the archive can be read without those before it. A backup belongs to each. Its
+ * piece has every head, and every ID pool that the archive has seen.
  *
  * @param lostMillis when the archive last held writes that the cluster then lost, or 0
  * @param gapMillis when the last gap or loss ended, or 0
  */
-public record Start(Cause cause, String cluster, Timeline timeline, long lostMillis, long gapMillis) {
+public record Start(
+    Cause cause, String cluster, Timeline timeline, long lostMillis, long gapMillis) {
   /** The order is part of the format. */
   public enum Cause {
     /** Only with this do the changes go on from those before. */
@@ -28,7 +29,8 @@ public record Start(Cause cause, String cluster, Timeline timeline, long lostMil
   private static final List<Cause> CAUSES = List.of(Cause.values());
 
   static Start read(ByteReader in) {
-    return new Start(CAUSES.get(in.varInt()), in.text(), Timeline.read(in), in.varLong(), in.varLong());
+    return new Start(
+        CAUSES.get(in.varInt()), in.text(), Timeline.read(in), in.varLong(), in.varLong());
   }
 
   void write(ByteWriter out) {

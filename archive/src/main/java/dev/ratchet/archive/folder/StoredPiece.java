@@ -1,28 +1,42 @@
 package dev.ratchet.archive.folder;
 
-import java.nio.ByteBuffer;
+import dev.ratchet.disk.DurableFiles;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import java.nio.channels.Channels;
-import dev.ratchet.disk.DurableFiles;
-import java.io.EOFException;
-import java.nio.channels.FileChannel;
 import dev.ratchet.model.Format;
-import java.io.IOException;
 import dev.ratchet.model.NewerFormatException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 
 /**
  * A piece in a file: its head's length and checksum, the head, and the body with the changes. Each
  * head has the checksum of the one before, so that no piece of another archive fits in.
  */
-public record StoredPiece(long number, int checksum, int previous, Piece piece, boolean encrypted, int bodyChecksum, int bodyBytes, long bodyAt) {
+public record StoredPiece(
+    long number,
+    int checksum,
+    int previous,
+    Piece piece,
+    boolean encrypted,
+    int bodyChecksum,
+    int bodyBytes,
+    long bodyAt) {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   static byte[] encode(long number, int previous, Piece piece, boolean encrypted, byte[] body) {
-    ByteWriter head = new ByteWriter().unsignedByte(Format.SIXTH).varLong(number).signedVarLong(previous);
+    ByteWriter head =
+        new ByteWriter().unsignedByte(Format.SIXTH).varLong(number).signedVarLong(previous);
     piece.write(head);
     head.flag(encrypted).signedVarLong(checksum(body)).varLong(body.length);
-    return ByteBuffer.allocate(HEADER_BYTES + head.size() + body.length).putInt(head.size()).putInt(checksum(head.toArray())).put(head.toArray()).put(body).array();
+    return ByteBuffer.allocate(HEADER_BYTES + head.size() + body.length)
+        .putInt(head.size())
+        .putInt(checksum(head.toArray()))
+        .put(head.toArray())
+        .put(body)
+        .array();
   }
 
   static int checksumOf(byte[] encoded) {
@@ -41,7 +55,15 @@ public record StoredPiece(long number, int checksum, int previous, Piece piece, 
     if (format > Format.NEWEST) {
       throw new NewerFormatException("an archive of format " + format);
     }
-    return new StoredPiece(in.varLong(), checksum, (int) in.signedVarLong(), Piece.read(in), in.flag(), (int) in.signedVarLong(), in.varInt(), at + HEADER_BYTES + head.length);
+    return new StoredPiece(
+        in.varLong(),
+        checksum,
+        (int) in.signedVarLong(),
+        Piece.read(in),
+        in.flag(),
+        (int) in.signedVarLong(),
+        in.varInt(),
+        at + HEADER_BYTES + head.length);
   }
 
   byte[] body(FileChannel file) throws IOException {

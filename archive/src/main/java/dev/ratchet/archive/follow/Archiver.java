@@ -1,29 +1,29 @@
 package dev.ratchet.archive.follow;
 
-import dev.ratchet.archive.wire.Standing;
 import dev.ratchet.archive.folder.ArchiveFolder;
-import java.util.ArrayList;
 import dev.ratchet.archive.folder.Base;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.util.concurrent.CountDownLatch;
-import java.time.Duration;
-import java.util.HashSet;
+import dev.ratchet.archive.folder.Start;
+import dev.ratchet.archive.wire.Source;
+import dev.ratchet.archive.wire.Standing;
+import dev.ratchet.platform.Wording;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-import dev.ratchet.archive.wire.Source;
-import dev.ratchet.archive.folder.Start;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
-import dev.ratchet.platform.Wording;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a folder in step with the cluster. One server is enough while it hears every site.
@@ -68,14 +68,17 @@ public final class Archiver {
   private boolean advances;
   private String said = "";
 
-  public Archiver(Servers servers, ArchiveFolder folder, Terms terms, Consumer<String> log) throws IOException {
+  public Archiver(Servers servers, ArchiveFolder folder, Terms terms, Consumer<String> log)
+      throws IOException {
     this.servers = servers;
     this.log = log;
     recording = new Recording(folder);
     backups = new Backups(servers, folder, recording, terms);
     inStepMillis = recording.inStepMillis();
-    if (recording.started() instanceof Recording.Started last && !last.start().cluster().equals(servers.cluster())) {
-      throw new IOException("the folder is the archive of another cluster (" + last.start().cluster() + ")");
+    if (recording.started() instanceof Recording.Started last
+        && !last.start().cluster().equals(servers.cluster())) {
+      throw new IOException(
+          "the folder is the archive of another cluster (" + last.start().cluster() + ")");
     }
   }
 
@@ -104,20 +107,23 @@ public final class Archiver {
 
   /** The step is taken once more after {@link #stop}. */
   private Thread repeat(String name, Duration pause, Runnable step) {
-    return Thread.ofPlatform().name(name).daemon().start(() -> {
-      try {
-        step.run();
-        for (boolean last = false; !last; ) {
-          last = stop.await(pause.toMillis(), TimeUnit.MILLISECONDS);
-          step.run();
-        }
-      } catch (InterruptedException e) {
-        stop();
-      } catch (RuntimeException e) {
-        failure = e;
-        stop();
-      }
-    });
+    return Thread.ofPlatform()
+        .name(name)
+        .daemon()
+        .start(() -> {
+          try {
+            step.run();
+            for (boolean last = false; !last; ) {
+              last = stop.await(pause.toMillis(), TimeUnit.MILLISECONDS);
+              step.run();
+            }
+          } catch (InterruptedException e) {
+            stop();
+          } catch (RuntimeException e) {
+            failure = e;
+            stop();
+          }
+        });
   }
 
   /** Learns of the servers, reports to them, and begins anew where no server can go on. */
@@ -127,17 +133,36 @@ public final class Archiver {
     }
     try {
       if (recording.started() == null || !recording.flaw().isEmpty()) {
-        beginAnew(recording.flaw().isEmpty() ? Start.Cause.NEW_TIMELINE : Start.Cause.GAP, recording.flaw(), urls());
+        beginAnew(
+            recording.flaw().isEmpty() ? Start.Cause.NEW_TIMELINE : Start.Cause.GAP,
+            recording.flaw(),
+            urls());
       } else if (deadEnd() instanceof SiteReader.Turn end) {
         List<String> url = List.of(end.server().url());
         switch (end.result()) {
-          case OTHER_TIMELINE -> beginAnew(Start.Cause.NEW_TIMELINE, "the directory was restored or reopened", url);
-          case LOSS -> beginAnew(Start.Cause.LOSS, "THE CLUSTER HAS LOST SAVED WRITES, which the archive still has", url);
-          default -> beginAnew(Start.Cause.GAP, "no server in reach has the next changes in its journal", url);
+          case OTHER_TIMELINE ->
+              beginAnew(Start.Cause.NEW_TIMELINE, "the directory was restored or reopened", url);
+          case LOSS ->
+              beginAnew(
+                  Start.Cause.LOSS,
+                  "THE CLUSTER HAS LOST SAVED WRITES, which the archive still has",
+                  url);
+          default ->
+              beginAnew(
+                  Start.Cause.GAP, "no server in reach has the next changes in its journal", url);
         }
       }
       Start start = Objects.requireNonNull(recording.started()).start();
-      sources = ask(urls(), new Standing.Question(List.of(), false, start.timeline(), recording.isRestorable() ? recording.inStepMillis() : 0, start.gapMillis())).servers();
+      sources =
+          ask(
+                  urls(),
+                  new Standing.Question(
+                      List.of(),
+                      false,
+                      start.timeline(),
+                      recording.isRestorable() ? recording.inStepMillis() : 0,
+                      start.gapMillis()))
+              .servers();
       trouble = "";
     } catch (IOException e) {
       trouble = String.valueOf(e.getMessage());
@@ -147,13 +172,20 @@ public final class Archiver {
 
   /** A lasting obstacle, if no site can be read and none has a backlog that may remove it. */
   private SiteReader.@Nullable Turn deadEnd() {
-    if (outcomes.values().stream().anyMatch(each -> each.turn.result().isGood()) || !isOver(backlogNanos, PATIENCE)) {
+    if (outcomes.values().stream().anyMatch(each -> each.turn.result().isGood())) {
       return null;
     }
     return outcomes.values().stream()
-        .filter(each -> each.turn.result() != SiteReader.Result.NO_ANSWER && isOver(each.sinceNanos, PATIENCE))
+        .filter(each ->
+            switch (each.turn.result()) {
+              case OTHER_TIMELINE -> true;
+              case BLOCKED, LOSS ->
+                  isOver(each.sinceNanos, PATIENCE) && isOver(backlogNanos, PATIENCE);
+              default -> false;
+            })
         .map(Outcome::turn)
-        .findAny().orElse(null);
+        .findAny()
+        .orElse(null);
   }
 
   private void beginAnew(Start.Cause cause, String why, List<String> urls) throws IOException {
@@ -161,7 +193,9 @@ public final class Archiver {
     recording.beginAnew(cause, ask(urls, Standing.Question.about(List.of(), true)));
     outcomes.clear();
     if (!why.isEmpty()) {
-      log.accept("Gap: %s. Moments after %s cannot be restored, up to the backup that it takes now.".formatted(why, Instant.ofEpochMilli(before)));
+      log.accept(
+          "Gap: %s. Moments after %s cannot be restored, up to the backup that it takes now."
+              .formatted(why, Instant.ofEpochMilli(before)));
     }
   }
 
@@ -179,13 +213,24 @@ public final class Archiver {
 
   /** Those that have just answered come first. */
   private List<String> urls() {
-    Stream<Source> answering = outcomes.values().stream().map(Outcome::turn).sorted(Comparator.comparing(SiteReader.Turn::result).reversed()).map(SiteReader.Turn::server);
-    return Stream.of(answering.map(Source::url), servers.contacts().stream(), sources.stream().map(Source::url)).flatMap(urls -> urls).distinct().toList();
+    Stream<Source> answering =
+        outcomes.values().stream()
+            .map(Outcome::turn)
+            .sorted(Comparator.comparing(SiteReader.Turn::result).reversed())
+            .map(SiteReader.Turn::server);
+    return Stream.of(
+            answering.map(Source::url),
+            servers.contacts().stream(),
+            sources.stream().map(Source::url))
+        .flatMap(urls -> urls)
+        .distinct()
+        .toList();
   }
 
   private synchronized void read(String site) {
     if (readSites.add(site)) {
-      SiteReader reader = new SiteReader(servers, recording, () -> backlogNanos = System.nanoTime());
+      SiteReader reader =
+          new SiteReader(servers, recording, () -> backlogNanos = System.nanoTime());
       readers.add(repeat("archive-site", PERIOD.dividedBy(2), () -> turn(site, reader)));
     }
   }
@@ -203,7 +248,11 @@ public final class Archiver {
     long line = recording.line();
     SiteReader.Turn turn = reader.turn(there);
     if (line == recording.line()) {
-      outcomes.merge(site, new Outcome(turn, System.nanoTime()), (old, now) -> old.turn.result() == turn.result() ? new Outcome(turn, old.sinceNanos) : now);
+      outcomes.merge(
+          site,
+          new Outcome(turn, System.nanoTime()),
+          (old, now) ->
+              old.turn.result() == turn.result() ? new Outcome(turn, old.sinceNanos) : now);
     }
     if (turn.result() == SiteReader.Result.HAS_EVERY_SITE) {
       leader = site;
@@ -216,7 +265,12 @@ public final class Archiver {
       return;
     }
     try {
-      backups.turn(sources).ifPresent(taken -> log.accept("Took the backup %s (%s bytes).".formatted(taken.name(), Wording.number(taken.bytes()))));
+      backups
+          .turn(sources)
+          .ifPresent(taken ->
+              log.accept(
+                  "Took the backup %s (%s bytes)."
+                      .formatted(taken.name(), Wording.number(taken.bytes()))));
       backupTrouble = "";
     } catch (IOException e) {
       if (backupTrouble.isEmpty()) {
@@ -237,10 +291,16 @@ public final class Archiver {
       advances = recording.millis() - reached < BEHIND.toMillis();
     }
     advances &= !isOver(inStepNanos, BEHIND);
-    if (advances && recording.isRestorable() && (base == null || base.millis() <= reached || said.equals("In step"))) {
+    if (advances
+        && recording.isRestorable()
+        && (base == null || base.millis() <= reached || said.equals("In step"))) {
       say("In step", ".");
     } else if (!advances && isOver(inStepNanos, BEHIND)) {
-      say("Behind", (reached == 0 ? ": " : ", since " + Instant.ofEpochMilli(reached) + ": ") + obstacles() + ".");
+      say(
+          "Behind",
+          (reached == 0 ? ": " : ", since " + Instant.ofEpochMilli(reached) + ": ")
+              + obstacles()
+              + ".");
     } else if (!recording.isRestorable()) {
       said = said.equals("In step") ? "" : said;
     }
@@ -254,14 +314,23 @@ public final class Archiver {
   }
 
   private String obstacles() {
-    List<String> found = new TreeMap<>(outcomes).entrySet().stream()
-        .filter(each -> !each.getValue().turn.result().isGood())
-        .map(each -> "the site " + each.getKey() + switch (each.getValue().turn.result()) {
-          case NO_ANSWER -> " gives no answer (" + each.getValue().turn.trouble() + ")";
-          case BLOCKED -> " has the next changes in no journal";
-          default -> " lacks writes that the archive has";
-        }).toList();
-    return !found.isEmpty() ? Wording.some(found) : trouble.isEmpty() ? "it is fetching a backlog" : trouble;
+    List<String> found =
+        new TreeMap<>(outcomes)
+            .entrySet().stream()
+                .filter(each -> !each.getValue().turn.result().isGood())
+                .map(each ->
+                    "the site "
+                        + each.getKey()
+                        + switch (each.getValue().turn.result()) {
+                          case NO_ANSWER ->
+                              " gives no answer (" + each.getValue().turn.trouble() + ")";
+                          case BLOCKED -> " has the next changes in no journal";
+                          default -> " lacks writes that the archive has";
+                        })
+                .toList();
+    return !found.isEmpty()
+        ? Wording.some(found)
+        : trouble.isEmpty() ? "it is fetching a backlog" : trouble;
   }
 
   private static boolean isOver(long sinceNanos, Duration wait) {

@@ -1,18 +1,18 @@
 package dev.ratchet.archive.follow;
 
-import dev.ratchet.archive.wire.Standing;
 import dev.ratchet.archive.folder.ArchiveFolder;
-import java.util.ArrayList;
 import dev.ratchet.archive.folder.Base;
+import dev.ratchet.archive.wire.Source;
+import dev.ratchet.archive.wire.Standing;
+import dev.ratchet.platform.Wording;
 import dev.ratchet.transfer.backup.CheckedCopy;
-import java.util.Comparator;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import dev.ratchet.archive.wire.Source;
-import dev.ratchet.platform.Wording;
 
 /** Takes the backup that each start needs, marks the next start, and drops what is too old. */
 public final class Backups {
@@ -31,21 +31,24 @@ public final class Backups {
   /** Returns the backup that it has taken, if one was due. */
   public Optional<Base> turn(List<Source> sources) throws IOException {
     if (recording.base() instanceof Base last) {
-      if (recording.millis() - last.millis() < terms.backupEvery().toMillis() && !recording.timeWentBack()) {
+      if (recording.millis() - last.millis() < terms.backupEvery().toMillis()
+          && !recording.timeWentBack()) {
         return Optional.empty();
       }
       recording.startNextBackup();
     }
     Recording.Started started = Objects.requireNonNull(recording.started());
     List<String> troubles = new ArrayList<>();
-    for (Source server : sources.stream().sorted(Comparator.comparing(each -> !each.keepsHistory())).toList()) {
+    for (Source server :
+        sources.stream().sorted(Comparator.comparing(each -> !each.keepsHistory())).toList()) {
       try {
         Base taken = take(server.url(), started);
         if (!recording.finish(taken)) {
           return Optional.empty();
         }
         // One wrong clock must not empty the folder.
-        recording.dropBefore(Math.min(taken.millis(), System.currentTimeMillis()) - terms.keep().toMillis());
+        recording.dropBefore(
+            Math.min(taken.millis(), System.currentTimeMillis()) - terms.keep().toMillis());
         return Optional.of(taken);
       } catch (IOException e) {
         troubles.add(server.name() + ": " + e.getMessage());

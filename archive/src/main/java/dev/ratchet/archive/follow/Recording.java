@@ -1,33 +1,34 @@
 package dev.ratchet.archive.follow;
 
-import dev.ratchet.archive.wire.Standing;
 import dev.ratchet.archive.folder.ArchiveFolder;
-import java.util.ArrayList;
 import dev.ratchet.archive.folder.Base;
-import java.util.BitSet;
+import dev.ratchet.archive.folder.Listing;
+import dev.ratchet.archive.folder.Piece;
+import dev.ratchet.archive.folder.PieceReader;
+import dev.ratchet.archive.folder.Start;
+import dev.ratchet.archive.folder.StoredPiece;
+import dev.ratchet.archive.wire.Heads;
+import dev.ratchet.archive.wire.News;
+import dev.ratchet.archive.wire.Standing;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.replication.identity.ClusterClock;
 import dev.ratchet.replication.record.Control;
-import java.util.HashMap;
-import dev.ratchet.archive.wire.Heads;
-import java.io.IOException;
-import java.util.List;
-import dev.ratchet.archive.folder.Listing;
-import java.util.Map;
-import dev.ratchet.archive.wire.News;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.ratchet.replication.record.PackedChanges;
-import dev.ratchet.archive.folder.Piece;
-import dev.ratchet.archive.folder.PieceReader;
 import dev.ratchet.replication.record.Position;
-import dev.ratchet.archive.folder.Start;
-import dev.ratchet.archive.folder.StoredPiece;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What the archive holds, and the piece that it is filling. Changes may come from several servers at
- * once: each gives its journal in order, so their union has no effect before its cause. Any thread.
+ * What the archive holds, and the piece that it is filling. Changes may come from several servers
+ * at once: each gives its journal in order, so their union has no effect before its cause. Any
+ * thread.
  */
 public final class Recording {
   private static final int PIECE_WEIGHT = 16 << 20;
@@ -64,8 +65,10 @@ public final class Recording {
     this.folder = folder;
     dropUnfinishedBackup(folder);
     Listing listing = folder.list();
-    long first = !listing.bases().isEmpty() ? listing.bases().getLast().start()
-        : listing.files().isEmpty() ? 1 : listing.files().getFirst().first();
+    long first =
+        !listing.bases().isEmpty()
+            ? listing.bases().getLast().start()
+            : listing.files().isEmpty() ? 1 : listing.files().getFirst().first();
     try (PieceReader pieces = new PieceReader(listing, first)) {
       while (pieces.hasNext()) {
         try {
@@ -124,17 +127,34 @@ public final class Recording {
   /** Begins with what that server holds, whatever the archive had. A backup must follow. */
   public synchronized void beginAnew(Start.Cause cause, Standing server) throws IOException {
     seal();
-    long lost = cause == Start.Cause.LOSS ? inStepMillis : started == null || cause == Start.Cause.NEW_TIMELINE ? 0 : started.start.lostMillis();
+    long lost =
+        cause == Start.Cause.LOSS
+            ? inStepMillis
+            : started == null || cause == Start.Cause.NEW_TIMELINE ? 0 : started.start.lostMillis();
     millis = server.millis();
     pools.or(server.pools());
-    start(new Start(cause, server.cluster(), server.timeline(), lost, cause == Start.Cause.NEW_TIMELINE ? 0 : millis), server.heads());
+    start(
+        new Start(
+            cause,
+            server.cluster(),
+            server.timeline(),
+            lost,
+            cause == Start.Cause.NEW_TIMELINE ? 0 : millis),
+        server.heads());
   }
 
   /** Marks the place for the next backup. */
   public synchronized void startNextBackup() throws IOException {
     seal();
     Start last = Objects.requireNonNull(started).start;
-    start(new Start(Start.Cause.NEXT_BACKUP, last.cluster(), last.timeline(), last.lostMillis(), last.gapMillis()), heads.all());
+    start(
+        new Start(
+            Start.Cause.NEXT_BACKUP,
+            last.cluster(),
+            last.timeline(),
+            last.lostMillis(),
+            last.gapMillis()),
+        heads.all());
   }
 
   private void start(Start start, List<Position> all) throws IOException {
@@ -156,9 +176,12 @@ public final class Recording {
   }
 
   /** Takes changes that were saved by that time, and says whether all of them were new. */
-  public synchronized boolean take(long ofLine, ChangeBlock block, long savedMillis) throws IOException {
+  public synchronized boolean take(long ofLine, ChangeBlock block, long savedMillis)
+      throws IOException {
     hear(ofLine, savedMillis);
-    PackedChanges fresh = heads.take(block instanceof PackedChanges packed ? packed : PackedChanges.of(block.changes()));
+    PackedChanges fresh =
+        heads.take(
+            block instanceof PackedChanges packed ? packed : PackedChanges.of(block.changes()));
     if (fresh == null) {
       return false;
     }
@@ -177,11 +200,14 @@ public final class Recording {
   }
 
   /** A server of that site has given its journal up to the goal. */
-  public synchronized void reached(long ofLine, String site, News.Goal goal, long nowMillis) throws IOException {
+  public synchronized void reached(long ofLine, String site, News.Goal goal, long nowMillis)
+      throws IOException {
     hear(ofLine, nowMillis);
-    (goal.everySite() ? goal.sites() : List.of(site)).forEach(each -> bySite.put(each, goal.millis()));
+    (goal.everySite() ? goal.sites() : List.of(site))
+        .forEach(each -> bySite.put(each, goal.millis()));
     oneSiteMillis = goal.millis();
-    allSitesMillis = goal.sites().stream().mapToLong(each -> bySite.getOrDefault(each, 0L)).min().orElse(0);
+    allSitesMillis =
+        goal.sites().stream().mapToLong(each -> bySite.getOrDefault(each, 0L)).min().orElse(0);
   }
 
   private void hear(long ofLine, long nowMillis) throws IOException {
@@ -201,7 +227,9 @@ public final class Recording {
   }
 
   private void seal(@Nullable Base finished) throws IOException {
-    add(new Piece(millis, oneSiteMillis, allSitesMillis, moved.all(), claimed, null, finished), changes);
+    add(
+        new Piece(millis, oneSiteMillis, allSitesMillis, moved.all(), claimed, null, finished),
+        changes);
     inStepMillis = allSitesMillis > 0 ? allSitesMillis : inStepMillis;
     pools.or(claimed);
     claimed.clear();

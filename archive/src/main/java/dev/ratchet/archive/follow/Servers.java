@@ -1,10 +1,10 @@
 package dev.ratchet.archive.follow;
 
+import dev.ratchet.archive.wire.News;
 import dev.ratchet.archive.wire.Standing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import dev.ratchet.archive.wire.News;
 
 /** The way to the cluster's admin ports. Safe for any thread. */
 public interface Servers {
@@ -17,6 +17,8 @@ public interface Servers {
 
   News changes(String url, News.Question question) throws IOException;
 
-  /** Returns once the server has fixed the backup's content. It has the history, if the server does. */
+  /**
+   * Returns once the server has fixed the backup's content. It has the history, if the server does.
+   */
   InputStream backup(String url) throws IOException;
 }

@@ -1,25 +1,27 @@
 package dev.ratchet.archive.follow;
 
+import dev.ratchet.archive.wire.News;
+import dev.ratchet.archive.wire.Source;
 import dev.ratchet.archive.wire.Timeline;
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.log.Stretch;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import dev.ratchet.archive.wire.News;
 import java.util.Objects;
-import dev.ratchet.model.RunId;
-import dev.ratchet.archive.wire.Source;
-import dev.ratchet.replication.log.Stretch;
 
 /** Reads the journal of one server of a site, and moves on to another when that fails. */
 public final class SiteReader {
   /** How a turn ended. The later a constant, the more it says about the site. */
   public enum Result {
     NO_ANSWER,
-    /** The journal lacks the next changes, which its server has trimmed or has mounted as layers. */
+    /**
+     * The journal lacks the next changes, which its server has trimmed or has mounted as layers.
+     */
     BLOCKED,
     /** The server has heard every site, and still lacks changes that the archive has. */
     LOSS,
@@ -41,7 +43,9 @@ public final class SiteReader {
     long usn;
     long line;
 
-    /** They let the server skip, and say if it lacks any. They are long, so they are seldom sent. */
+    /**
+     * They let the server skip, and say if it lacks any. They are long, so they are seldom sent.
+     */
     boolean sendsHeads = true;
   }
 
@@ -62,7 +66,8 @@ public final class SiteReader {
   public Turn turn(List<Source> site) {
     places.keySet().retainAll(site.stream().map(Source::url).toList());
     List<Source> inOrder = new ArrayList<>(site);
-    Collections.rotate(inOrder, -Math.max(0, site.stream().map(Source::url).toList().indexOf(followed)));
+    Collections.rotate(
+        inOrder, -Math.max(0, site.stream().map(Source::url).toList().indexOf(followed)));
     List<Turn> turns = new ArrayList<>();
     for (Source server : inOrder) {
       try {
@@ -81,11 +86,20 @@ public final class SiteReader {
   private Result read(Source server) throws IOException {
     long line = recording.line();
     Timeline timeline = Objects.requireNonNull(recording.started()).start().timeline();
-    Place place = places.compute(server.url(), (_, old) -> old == null || old.line != line ? new Place() : old);
+    Place place =
+        places.compute(
+            server.url(), (_, old) -> old == null || old.line != line ? new Place() : old);
     place.line = line;
     News.Goal goal = null;
     while (true) {
-      News news = servers.changes(server.url(), new News.Question(place.run, place.usn, goal == null ? 0 : goal.usn(), place.sendsHeads ? recording.heads() : List.of()));
+      News news =
+          servers.changes(
+              server.url(),
+              new News.Question(
+                  place.run,
+                  place.usn,
+                  goal == null ? 0 : goal.usn(),
+                  place.sendsHeads ? recording.heads() : List.of()));
       if (!news.timeline().equals(timeline)) {
         return Result.OTHER_TIMELINE;
       } else if (!news.run().equals(place.run)) {
@@ -113,7 +127,8 @@ public final class SiteReader {
   private boolean take(News news, Place place) throws IOException {
     place.usn = news.afterUsn();
     for (Stretch stretch : news.stretches()) {
-      if (stretch.block().count() == 0 || !recording.take(place.line, stretch.block(), news.millis())) {
+      if (stretch.block().count() == 0
+          || !recording.take(place.line, stretch.block(), news.millis())) {
         place.sendsHeads = true;
       }
       if (!recording.holds(stretch.absent())) {

@@ -1,24 +1,24 @@
 package dev.ratchet.archive.restore;
 
+import dev.ratchet.archive.wire.Heads;
 import dev.ratchet.archive.wire.Timeline;
-import dev.ratchet.replication.record.Batch;
-import java.util.BitSet;
+import dev.ratchet.disk.FileDisk;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
-import dev.ratchet.replication.record.Control;
-import dev.ratchet.disk.FileDisk;
-import dev.ratchet.archive.wire.Heads;
-import java.io.IOException;
+import dev.ratchet.model.RunId;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.ledger.Ledger;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.replication.record.Batch;
+import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.record.Position;
-import dev.ratchet.model.RunId;
+import java.io.IOException;
 import java.security.SecureRandom;
-import dev.ratchet.model.Stamp;
-import dev.ratchet.replication.port.Tuning;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Continues the journal of an unpacked backup, as a run of its own that never serves. */
 final class Continuation {
@@ -67,7 +67,9 @@ final class Continuation {
     List<Integer> free = ledger.claims().lacking(pools, 0, Tuning.DEFAULT.poolCount());
     if (!free.isEmpty()) {
       Stamp stamp = new Stamp(0, nowMillis, run, ledger.lastUsn() + 1);
-      append(new PlainChanges(List.of(new Change(stamp, 0, true, new Control.Claim(free).encode()))), null);
+      append(
+          new PlainChanges(List.of(new Change(stamp, 0, true, new Control.Claim(free).encode()))),
+          null);
     }
     disk.journal().awaitSync();
   }

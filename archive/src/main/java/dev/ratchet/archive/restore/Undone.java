@@ -1,30 +1,38 @@
 package dev.ratchet.archive.restore;
 
-import dev.ratchet.directory.entry.Bars;
-import dev.ratchet.model.Change;
-import dev.ratchet.state.change.ChangeSize;
-import java.util.Comparator;
-import dev.ratchet.directory.entry.ControlFlags;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ratchet.directory.Directory;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
+import dev.ratchet.directory.entry.Bars;
+import dev.ratchet.directory.entry.ControlFlags;
+import dev.ratchet.model.Change;
+import dev.ratchet.platform.Wording;
+import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.ChangeSize;
+import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.Op;
 import dev.ratchet.state.change.Payload;
 import dev.ratchet.state.change.PlainOp;
 import dev.ratchet.state.change.Provenance;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import dev.ratchet.schema.Types;
-import dev.ratchet.platform.Wording;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.ratchet.state.change.Edit;
 
 /** The writes after a moment that shut someone out, and that a restore to it takes back. */
 public final class Undone {
   /** Writing one of them may bar an account, or end its password. */
-  private static final Set<String> BARS = Set.of("nsaccountlock", "pwdaccountlockedtime", "pwdendtime", "shadowexpire", "accountexpires", ControlFlags.KEY);
+  private static final Set<String> BARS =
+      Set.of(
+          "nsaccountlock",
+          "pwdaccountlockedtime",
+          "pwdendtime",
+          "shadowexpire",
+          "accountexpires",
+          ControlFlags.KEY);
 
   private record Deed(long entry, long millis, String what) {}
 
@@ -54,7 +62,8 @@ public final class Undone {
       switch (edit) {
         case Edit.Replace it -> written(op, change, it.attribute(), it.values());
         case Edit.Restate it -> written(op, change, it.attribute(), it.values());
-        case Edit.Value it when it.present() -> written(op, change, it.attribute(), List.of(it.value()));
+        case Edit.Value it when it.present() ->
+            written(op, change, it.attribute(), List.of(it.value()));
         default -> {}
       }
     }
@@ -64,7 +73,9 @@ public final class Undone {
     String key = attribute.toLowerCase(Locale.ROOT);
     boolean isPassword = key.equals(Types.USER_PASSWORD.key());
     // A server's own writes are lockouts that end by themselves, and stronger hashes.
-    if ((!isPassword && !BARS.contains(key)) || (Payload.provenance(change.payload(), scratch) instanceof Provenance known && known.author().isServer())) {
+    if ((!isPassword && !BARS.contains(key))
+        || (Payload.provenance(change.payload(), scratch) instanceof Provenance known
+            && known.author().isServer())) {
       return;
     }
     long millis = change.stamp().timeMillis();
@@ -91,7 +102,12 @@ public final class Undone {
   }
 
   private void note(Op op, long millis, String kind, String what) {
-    deeds.computeIfAbsent(op.id(), _ -> new HashMap<>(2)).merge(kind, new Deed(op.id(), millis, what), (old, next) -> old.millis > next.millis ? old : next);
+    deeds
+        .computeIfAbsent(op.id(), _ -> new HashMap<>(2))
+        .merge(
+            kind,
+            new Deed(op.id(), millis, what),
+            (old, next) -> old.millis > next.millis ? old : next);
   }
 
   public boolean isEmpty() {
@@ -100,9 +116,13 @@ public final class Undone {
 
   /** One line for each that concerns an entry of the restored directory, the oldest first. */
   public List<String> lines(Directory restored) {
-    return deeds.values().stream().flatMap(each -> each.values().stream())
+    return deeds.values().stream()
+        .flatMap(each -> each.values().stream())
         .sorted(Comparator.comparingLong(Deed::millis).thenComparingLong(Deed::entry))
-        .flatMap(deed -> Stream.ofNullable(restored.get(deed.entry)).map(entry -> Wording.safe("%s  %s  %s".formatted(Plan.time(deed.millis), entry, deed.what))))
+        .flatMap(deed ->
+            Stream.ofNullable(restored.get(deed.entry))
+                .map(entry ->
+                    Wording.safe("%s  %s  %s".formatted(Plan.time(deed.millis), entry, deed.what))))
         .toList();
   }
 }

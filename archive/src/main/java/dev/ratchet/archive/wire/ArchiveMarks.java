@@ -1,11 +1,11 @@
 package dev.ratchet.archive.wire;
 
-import java.util.ArrayList;
+import dev.ratchet.platform.Wording;
+import dev.ratchet.replication.Replica;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import dev.ratchet.replication.Replica;
-import dev.ratchet.platform.Wording;
 
 /**
  * What the cluster knows of its archive. It lies in the ledger's marks, so every server has it,
@@ -13,7 +13,8 @@ import dev.ratchet.platform.Wording;
  *
  * @param inStepMillis 0 if there is no archive
  */
-public record ArchiveMarks(long inStepMillis, long gapMillis, boolean hasRecentGap, boolean isBehind) {
+public record ArchiveMarks(
+    long inStepMillis, long gapMillis, boolean hasRecentGap, boolean isBehind) {
   /** Each report is a record in every journal. */
   private static final Duration REPORT_PERIOD = Duration.ofSeconds(15);
 
@@ -30,7 +31,8 @@ public record ArchiveMarks(long inStepMillis, long gapMillis, boolean hasRecentG
     long now = replica.timeMillis();
     return inStep <= get(replica, RETIRED)
         ? new ArchiveMarks(0, 0, false, false)
-        : new ArchiveMarks(inStep, gap, now - gap < RECENT.toMillis(), now - inStep > BEHIND.toMillis());
+        : new ArchiveMarks(
+            inStep, gap, now - gap < RECENT.toMillis(), now - inStep > BEHIND.toMillis());
   }
 
   public static void report(Replica replica, Standing.Question report) {
@@ -57,10 +59,14 @@ public record ArchiveMarks(long inStepMillis, long gapMillis, boolean hasRecentG
   public List<String> warnings() {
     List<String> warnings = new ArrayList<>();
     if (isBehind) {
-      warnings.add("The archive is behind: it may lack writes since %s. See its log, or if it is gone for good: ratchet archive --retire".formatted(Wording.time(Instant.ofEpochMilli(inStepMillis))));
+      warnings.add(
+          "The archive is behind: it may lack writes since %s. See its log, or if it is gone for good: ratchet archive --retire"
+              .formatted(Wording.time(Instant.ofEpochMilli(inStepMillis))));
     }
     if (hasRecentGap) {
-      warnings.add("The archive has a gap that ends at %s. Its log says why, and which moments it cannot restore.".formatted(Wording.time(Instant.ofEpochMilli(gapMillis))));
+      warnings.add(
+          "The archive has a gap that ends at %s. Its log says why, and which moments it cannot restore."
+              .formatted(Wording.time(Instant.ofEpochMilli(gapMillis))));
     }
     return warnings;
   }

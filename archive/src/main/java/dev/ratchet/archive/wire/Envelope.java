@@ -1,8 +1,8 @@
 package dev.ratchet.archive.wire;
 
-import java.util.Base64;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import java.util.Base64;
 import java.util.function.Consumer;
 
 /** Carries a message in the admin port's JSON. */

@@ -1,13 +1,13 @@
 package dev.ratchet.archive.wire;
 
-import java.util.HashMap;
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.record.PackedChanges;
+import dev.ratchet.replication.record.Position;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.ratchet.replication.record.PackedChanges;
-import dev.ratchet.replication.record.Position;
-import dev.ratchet.model.RunId;
 
 /** Each origin's last change that is held. Changes are taken once, and without a gap. */
 public final class Heads {
@@ -42,6 +42,8 @@ public final class Heads {
   }
 
   public List<Position> all() {
-    return usns.entrySet().stream().map(each -> new Position(each.getKey(), each.getValue())).toList();
+    return usns.entrySet().stream()
+        .map(each -> new Position(each.getKey(), each.getValue()))
+        .toList();
   }
 }

@@ -2,14 +2,14 @@ package dev.ratchet.archive.wire;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.log.Stretch;
 import dev.ratchet.replication.record.ChangeCodec;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.record.Position;
-import dev.ratchet.model.RunId;
-import dev.ratchet.replication.log.Stretch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The next part of one run's journal.
@@ -18,7 +18,13 @@ import dev.ratchet.replication.log.Stretch;
  * @param goal null if the question brought its own
  * @param millis the cluster's time, after all of these changes were saved
  */
-public record News(Timeline timeline, RunId run, long afterUsn, List<Stretch> stretches, @Nullable Goal goal, long millis) {
+public record News(
+    Timeline timeline,
+    RunId run,
+    long afterUsn,
+    List<Stretch> stretches,
+    @Nullable Goal goal,
+    long millis) {
 
   /**
    * Up to {@code usn}, the journal has every write that its site had saved by {@code millis}.
@@ -26,7 +32,8 @@ public record News(Timeline timeline, RunId run, long afterUsn, List<Stretch> st
    * @param everySite whether that holds for the other sites' writes too
    * @param lacksSome whether the server lacks a change that the question named
    */
-  public record Goal(long usn, long millis, boolean everySite, List<String> sites, boolean lacksSome) {
+  public record Goal(
+      long usn, long millis, boolean everySite, List<String> sites, boolean lacksSome) {
     private static Goal read(ByteReader in) {
       return new Goal(in.varLong(), in.varLong(), in.flag(), in.texts(), in.flag());
     }
@@ -54,7 +61,13 @@ public record News(Timeline timeline, RunId run, long afterUsn, List<Stretch> st
   }
 
   public static News read(ByteReader in) {
-    return new News(Timeline.read(in), RunId.read(in), in.varLong(), in.list(News::readStretch), in.flag() ? Goal.read(in) : null, in.varLong());
+    return new News(
+        Timeline.read(in),
+        RunId.read(in),
+        in.varLong(),
+        in.list(News::readStretch),
+        in.flag() ? Goal.read(in) : null,
+        in.varLong());
   }
 
   public void write(ByteWriter out) {
@@ -68,7 +81,10 @@ public record News(Timeline timeline, RunId run, long afterUsn, List<Stretch> st
   }
 
   private static Stretch readStretch(ByteReader in) {
-    return new Stretch(in.flag() ? PackedChanges.read(in) : new PlainChanges(ChangeCodec.read(in)), in.list(Position::read), in.varLong());
+    return new Stretch(
+        in.flag() ? PackedChanges.read(in) : new PlainChanges(ChangeCodec.read(in)),
+        in.list(Position::read),
+        in.varLong());
   }
 
   private static void writeStretch(Stretch stretch, ByteWriter out) {

@@ -85,7 +85,8 @@ final class BacklogPayloads {
       KeptValues kept) {
     Author author = new Author(stored.administrator, Author.Command.NONE);
     String server = BacklogPast.serverOf(write);
-    return Payload.encode(ops, new Provenance(author, server, overwritten, 0, List.of(), 0, kept, 0));
+    return Payload.encode(
+        ops, new Provenance(author, server, overwritten, 0, List.of(), 0, kept, 0));
   }
 
   /** A modify's edits, each with what it found. */

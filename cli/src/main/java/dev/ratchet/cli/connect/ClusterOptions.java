@@ -4,6 +4,7 @@ import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Invocation;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.CommandSignIn;
+import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.admin.client.PersonProof;
 import dev.ratchet.admin.client.Proof;
@@ -207,6 +208,15 @@ public final class ClusterOptions {
 
   public boolean actsAsPerson() {
     return person != null;
+  }
+
+  public String clusterId(Connection connection) throws IOException {
+    return actsAsPerson()
+        ? connection
+            .client
+            .get(connection.server(null).adminUrl(), "cluster-id", Note.class)
+            .message()
+        : Credentials.load(connection.credentials).clusterId().toString();
   }
 
   /** Before the command runs. */

@@ -1,18 +1,17 @@
 package dev.ratchet.cli.copy;
 
-import dev.ratchet.archive.follow.Servers;
-import dev.ratchet.archive.wire.Standing;
+import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.client.AdminClient;
-import dev.ratchet.model.ByteReader;
-import dev.ratchet.cli.connect.ClusterOptions;
-import dev.ratchet.server.config.ConfigException;
-import dev.ratchet.server.setup.Credentials;
+import dev.ratchet.archive.follow.Servers;
 import dev.ratchet.archive.wire.Envelope;
+import dev.ratchet.archive.wire.News;
+import dev.ratchet.archive.wire.Standing;
+import dev.ratchet.cli.connect.ClusterOptions;
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.server.config.ConfigException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import dev.ratchet.admin.api.Member;
-import dev.ratchet.archive.wire.News;
 
 /** An archive's way to the servers. */
 final class AdminPorts implements Servers {
@@ -27,7 +26,7 @@ final class AdminPorts implements Servers {
   AdminPorts(ClusterOptions options) throws IOException {
     this.options = options;
     connection = options.connect();
-    cluster = Credentials.load(connection.credentials()).clusterId().toString();
+    cluster = options.clusterId(connection);
   }
 
   @Override
@@ -59,13 +58,17 @@ final class AdminPorts implements Servers {
     return call(client -> client.ask(url, path, question, Envelope.class)).open();
   }
 
+  private synchronized ClusterOptions.Connection reconnect() throws IOException {
+    return options.connect();
+  }
+
   /** A failure may come from a rotation of the secret, so the credentials are then read again. */
   private <T> T call(Call<T> call) throws IOException {
     try {
       return call.make(connection.client());
     } catch (IOException e) {
       try {
-        connection = options.connect();
+        connection = reconnect();
       } catch (IOException | ConfigException meanwhile) {
         e.addSuppressed(meanwhile);
       }

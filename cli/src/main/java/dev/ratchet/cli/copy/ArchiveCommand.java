@@ -1,31 +1,34 @@
 package dev.ratchet.cli.copy;
 
-import dev.ratchet.archive.follow.Servers;
 import dev.ratchet.archive.folder.ArchiveFolder;
-import dev.ratchet.archive.follow.Archiver;
-import java.util.concurrent.Callable;
-import dev.ratchet.cli.connect.ClusterOptions;
-import picocli.CommandLine.Command;
-import dev.ratchet.server.config.ConfigException;
-import java.util.concurrent.CountDownLatch;
-import java.time.Duration;
 import dev.ratchet.archive.folder.Encryption;
-import java.io.IOException;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
+import dev.ratchet.archive.follow.Archiver;
+import dev.ratchet.archive.follow.Servers;
+import dev.ratchet.cli.connect.ClusterOptions;
 import dev.ratchet.cli.connect.OneServer;
-import picocli.CommandLine.Option;
-import java.io.OutputStream;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
+import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Values;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code ratchet archive}. */
-@Command(name = "archive", description = {
-  "Keep a backup, and every saved change since, in a folder, until this is stopped.",
-  "It prints 'In step' once the folder has all that was saved. Run it outside the servers' storage."})
+@Command(
+    name = "archive",
+    description = {
+      "Keep a backup, and every saved change since, in a folder, until this is stopped.",
+      "It prints 'In step' once the folder has all that was saved. Run it outside the servers' storage."
+    })
 public final class ArchiveCommand implements Callable<Integer> {
   /** About eight minutes of them. */
   private static final int PIECES_A_FILE = 600;
@@ -34,19 +37,34 @@ public final class ArchiveCommand implements Callable<Integer> {
 
   @Mixin ClusterOptions cluster = new ClusterOptions();
 
-  @Parameters(arity = "0..1", paramLabel = "FOLDER", description = "A new folder, or an archive to go on with.")
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "FOLDER",
+      description = "A new folder, or an archive to go on with.")
   @Nullable Path folder;
 
-  @Option(names = "--to", paramLabel = "FILE", description = "Encrypt it to this public key, from backup-key or GnuPG. It may be given several times.")
+  @Option(
+      names = "--to",
+      paramLabel = "FILE",
+      description =
+          "Encrypt it to this public key, from backup-key or GnuPG. It may be given several times.")
   List<Path> publicKeys = List.of();
 
-  @Option(names = "--keep", paramLabel = "DURATION", description = "How far back a moment can be restored. Default: 14d.")
+  @Option(
+      names = "--keep",
+      paramLabel = "DURATION",
+      description = "How far back a moment can be restored. Default: 14d.")
   String keep = "14d";
 
-  @Option(names = "--backup-every", paramLabel = "DURATION", description = "How often it takes a new backup. Default: 1d.")
+  @Option(
+      names = "--backup-every",
+      paramLabel = "DURATION",
+      description = "How often it takes a new backup. Default: 1d.")
   String backupEvery = "1d";
 
-  @Option(names = "--retire", description = "Only tell the cluster that its archive has been stopped for good.")
+  @Option(
+      names = "--retire",
+      description = "Only tell the cluster that its archive has been stopped for good.")
   boolean retire;
 
   @Override
@@ -55,11 +73,13 @@ public final class ArchiveCommand implements Callable<Integer> {
       throw new ConfigException("give either a folder or --retire");
     } else if (folder == null) {
       ClusterOptions.Connection connection = cluster.connect();
- new OneServer.Session(connection.client(), connection.server(null)).command("archive/retire");
+      new OneServer.Session(connection.client(), connection.server(null)).command("archive/retire");
       return 0;
     }
-    var terms = new Archiver.Terms(duration("--backup-every", backupEvery), duration("--keep", keep));
-    Encryption encryption = publicKeys.isEmpty() ? null : plain -> OpenPgp.encrypted(plain, publicKeys);
+    var terms =
+        new Archiver.Terms(duration("--backup-every", backupEvery), duration("--keep", keep));
+    Encryption encryption =
+        publicKeys.isEmpty() ? null : plain -> OpenPgp.encrypted(plain, publicKeys);
     if (encryption == null) {
       System.err.println("The archive is not encrypted; see --to.");
     } else {

@@ -1,11 +1,11 @@
 package dev.ratchet.cli.copy;
 
-import dev.ratchet.archive.folder.Encryption;
-import dev.ratchet.transfer.backup.Output;
 import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.archive.folder.Encryption;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.transfer.backup.CheckedCopy;
+import dev.ratchet.transfer.backup.Output;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -67,7 +67,8 @@ public final class BackupCommand implements Callable<Integer> {
     }
     OneServer.Session session = server.connectToMostVoters();
     Encryption.Content plain = out -> download(session, out);
-    Encryption.Content content = publicKeys.isEmpty() ? plain : OpenPgp.encrypted(plain, publicKeys);
+    Encryption.Content content =
+        publicKeys.isEmpty() ? plain : OpenPgp.encrypted(plain, publicKeys);
     if (target.toString().equals("-")) {
       content.writeTo(
           new FileOutputStream(FileDescriptor.out)); // System.out would hide a full disk.

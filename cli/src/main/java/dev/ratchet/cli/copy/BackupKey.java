@@ -1,10 +1,10 @@
 package dev.ratchet.cli.copy;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import dev.ratchet.archive.restore.Moment;
 import dev.ratchet.server.setup.Scratch;
 import dev.ratchet.transfer.backup.BackupFile;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -20,7 +20,7 @@ public final class BackupKey {
       description = "The secret key, if the backup or archive is encrypted.")
   @Nullable Path secret;
 
- private OpenPgp.@Nullable SecretKeys keys;
+  private OpenPgp.@Nullable SecretKeys keys;
 
   /** For a command that has no {@link Scratch} of its own. */
   BackupFile open(Path file) throws IOException {
@@ -40,13 +40,15 @@ public final class BackupKey {
     if (!OpenPgp.isMessage(file)) {
       return BackupFile.open(file);
     }
-    
+
     Path plain = scratch.folder.resolve("decrypted");
     try (OutputStream out = Files.newOutputStream(plain)) {
       keysFor(file).decrypt(file, out);
       return BackupFile.open(file, plain);
     } finally {
-      Files.deleteIfExists(plain); } }
+      Files.deleteIfExists(plain);
+    }
+  }
 
   /** For the changes in an archive's folder. */
   Moment.Key forChangesIn(Path folder) {

@@ -1,6 +1,5 @@
 package dev.ratchet.cli.copy;
 
-import dev.ratchet.transfer.backup.Output;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.disk.DirectoryLock;
 import dev.ratchet.interop.exporting.ExportWarning;
@@ -8,6 +7,7 @@ import dev.ratchet.interop.exporting.Exporter;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.server.setup.Scratch;
 import dev.ratchet.transfer.backup.BackupFile;
+import dev.ratchet.transfer.backup.Output;
 import dev.ratchet.transfer.backup.StoredEntries;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -60,7 +60,10 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (data != null && (backup != null || past.isArchive())) { throw new IOException("give " + (backup != null ? "--backup" : "--archive") + " or --data, not both"); }
+    if (data != null && (backup != null || past.isArchive())) {
+      throw new IOException(
+          "give " + (backup != null ? "--backup" : "--archive") + " or --data, not both");
+    }
     if (file == null) {
       export(new FileOutputStream(FileDescriptor.out)); // System.out would hide a full disk.
     } else {
@@ -99,7 +102,10 @@ public final class ExportCommand implements Callable<Integer> {
     try (Scratch scratch = Scratch.forBackup()) {
       Path unpacked = scratch.folder;
       Instant asOf = Instant.now();
-      if (data == null) { try (BackupFile source = past.key.open(past.backup(backup), scratch)) { asOf = Instant.parse(past.unpack(source, unpacked, null)); }
+      if (data == null) {
+        try (BackupFile source = past.key.open(past.backup(backup), scratch)) {
+          asOf = Instant.parse(past.unpack(source, unpacked, null));
+        }
       }
       Path files = data == null ? unpacked : data;
       try (var _ = DirectoryLock.forReading(files);

@@ -1,12 +1,8 @@
 package dev.ratchet.cli.copy;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.ratchet.archive.folder.Encryption.Content;
-import org.bouncycastle.bcpg.KeyIdentifier;
-import org.bouncycastle.openpgp.PGPPrivateKey;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.ratchet.archive.folder.Encryption.Content;
 import dev.ratchet.transfer.backup.BackupFile;
 import java.io.BufferedInputStream;
 import java.io.Console;
@@ -17,8 +13,11 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.bouncycastle.bcpg.KeyIdentifier;
 import org.bouncycastle.bcpg.PublicKeyPacket;
 import org.bouncycastle.bcpg.SignatureSubpacketTags;
 import org.bouncycastle.bcpg.SymmetricKeyAlgorithmTags;
@@ -28,6 +27,7 @@ import org.bouncycastle.openpgp.PGPEncryptedDataList;
 import org.bouncycastle.openpgp.PGPException;
 import org.bouncycastle.openpgp.PGPLiteralData;
 import org.bouncycastle.openpgp.PGPLiteralDataGenerator;
+import org.bouncycastle.openpgp.PGPPrivateKey;
 import org.bouncycastle.openpgp.PGPPublicKeyEncryptedData;
 import org.bouncycastle.openpgp.PGPSessionKey;
 import org.bouncycastle.openpgp.PGPSessionKeyEncryptedData;
@@ -124,7 +124,11 @@ final class OpenPgp {
 
     SecretKeys(Path secretKey) throws IOException {
       this.secretKey = secretKey;
-      keys = read(secretKey).stream().filter(OpenPGPKey.class::isInstance).map(OpenPGPKey.class::cast).toList();
+      keys =
+          read(secretKey).stream()
+              .filter(OpenPGPKey.class::isInstance)
+              .map(OpenPGPKey.class::cast)
+              .toList();
       if (keys.isEmpty()) {
         throw new IOException(secretKey + " is a public key; give the secret one");
       }
@@ -133,38 +137,43 @@ final class OpenPgp {
     /** What it has written must not be used if it throws. Messages name {@code file}. */
     void decrypt(InputStream in, Path file, OutputStream out) throws IOException {
       try {
-      if (!(new BcPGPObjectFactory(in).nextObject() instanceof PGPEncryptedDataList message)) {
-        throw new PGPException("it has no encrypted data");
+        if (!(new BcPGPObjectFactory(in).nextObject() instanceof PGPEncryptedDataList message)) {
+          throw new PGPException("it has no encrypted data");
+        }
+        PGPSessionKey session =
+            sessionKey(message)
+                .orElseThrow(
+                    () -> new IOException(file + " is encrypted to another key than " + secretKey));
+        PGPSessionKeyEncryptedData data = message.extractSessionKeyEncryptedData();
+        if (!(new BcPGPObjectFactory(
+                    data.getDataStream(
+                        new JceSessionKeyDataDecryptorFactoryBuilder().build(session)))
+                .nextObject()
+            instanceof PGPLiteralData literal)) {
+          throw new PGPException("it holds no plain file");
+        }
+        BackupFile.copy(literal.getInputStream(), out);
+        if (!data.isIntegrityProtected() || !data.verify()) {
+          throw new PGPException("its integrity check fails");
+        }
+      } catch (PGPException | EOFException e) {
+        throw new IOException(file + " is damaged or cut short: " + e.getMessage(), e);
       }
-      PGPSessionKey session =
-          sessionKey(message)
-              .orElseThrow(
-                  () -> new IOException(file + " is encrypted to another key than " + secretKey));
-      PGPSessionKeyEncryptedData data = message.extractSessionKeyEncryptedData();
-      if (!(new BcPGPObjectFactory(
-                  data.getDataStream(new JceSessionKeyDataDecryptorFactoryBuilder().build(session)))
-              .nextObject()
-          instanceof PGPLiteralData literal)) {
-        throw new PGPException("it holds no plain file");
-      }
-      BackupFile.copy(literal.getInputStream(), out);
-      if (!data.isIntegrityProtected() || !data.verify()) {
-        throw new PGPException("its integrity check fails");
-      }
-    } catch (PGPException | EOFException e) {
-      throw new IOException(file + " is damaged or cut short: " + e.getMessage(), e);
     }
-  }
 
-
-    private Optional<PGPSessionKey> sessionKey(PGPEncryptedDataList message) throws PGPException, IOException {
+    private Optional<PGPSessionKey> sessionKey(PGPEncryptedDataList message)
+        throws PGPException, IOException {
       for (PGPEncryptedData each : message) {
         for (OpenPGPKey key : keys) {
-          if (each instanceof PGPPublicKeyEncryptedData wrapped && key.getSecretKey(wrapped.getKeyIdentifier()) instanceof OpenPGPKey.OpenPGPSecretKey secret) {
+          if (each instanceof PGPPublicKeyEncryptedData wrapped
+              && key.getSecretKey(wrapped.getKeyIdentifier())
+                  instanceof OpenPGPKey.OpenPGPSecretKey secret) {
             if (!unlocked.containsKey(secret.getKeyIdentifier())) {
               unlocked.put(secret.getKeyIdentifier(), unlock(secret).getKeyPair().getPrivateKey());
             }
-            return Optional.of(wrapped.getSessionKey(new BcPublicKeyDataDecryptorFactory(unlocked.get(secret.getKeyIdentifier()))));
+            return Optional.of(
+                wrapped.getSessionKey(
+                    new BcPublicKeyDataDecryptorFactory(unlocked.get(secret.getKeyIdentifier()))));
           }
         }
       }

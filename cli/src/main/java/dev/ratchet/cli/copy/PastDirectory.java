@@ -1,24 +1,30 @@
 package dev.ratchet.cli.copy;
 
-import dev.ratchet.transfer.backup.BackupFile;
-import dev.ratchet.server.config.ConfigException;
-import dev.ratchet.history.EventText;
-import java.io.IOException;
-import java.time.Instant;
-import picocli.CommandLine.Mixin;
 import dev.ratchet.archive.restore.Moment;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
 import dev.ratchet.archive.restore.Undone;
+import dev.ratchet.history.EventText;
+import dev.ratchet.server.config.ConfigException;
+import dev.ratchet.transfer.backup.BackupFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** The options of a command that reads a backup, or a moment from an archive. */
 public final class PastDirectory {
-  @Option(names = "--archive", paramLabel = "FOLDER", description = "Read this archive, instead of a backup.")
+  @Option(
+      names = "--archive",
+      paramLabel = "FOLDER",
+      description = "Read this archive, instead of a backup.")
   @Nullable Path archive;
 
-  @Option(names = "--until", paramLabel = "TIME", description = "The archive's moment, such as 2027-01-08T02:00:00Z. Default: all that it has.")
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      description = "The archive's moment, such as 2027-01-08T02:00:00Z. Default: all that it has.")
   @Nullable String until;
 
   @Mixin BackupKey key = new BackupKey();

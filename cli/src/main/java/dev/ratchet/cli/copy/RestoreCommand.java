@@ -1,7 +1,5 @@
 package dev.ratchet.cli.copy;
 
-import dev.ratchet.server.config.ConfigException;
-import dev.ratchet.transfer.backup.StoredEntries;
 import dev.ratchet.archive.restore.Undone;
 import dev.ratchet.cli.connect.ClusterOptions;
 import dev.ratchet.disk.DataDirectory;
@@ -9,10 +7,12 @@ import dev.ratchet.disk.DirectoryLock;
 import dev.ratchet.lab.Disks;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.server.config.Config;
+import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.setup.Credentials;
 import dev.ratchet.server.setup.FoundingTicket;
 import dev.ratchet.server.setup.Restoration;
 import dev.ratchet.transfer.backup.BackupFile;
+import dev.ratchet.transfer.backup.StoredEntries;
 import dev.ratchet.transfer.storage.Verification;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,12 +32,14 @@ import picocli.CommandLine.Parameters;
     description = {
       "Unpack a backup into a stopped server's empty data directory.",
       "The server then passes the gate, and fetches what is newer, as after any revert.",
-      "To take the whole directory back to the backup instead, use --whole.", "With --archive and --until, that takes it back to any moment."
+      "To take the whole directory back to the backup instead, use --whole.",
+      "With --archive and --until, that takes it back to any moment."
     })
 public final class RestoreCommand implements Callable<Integer> {
   private static final String SCRATCH = "tmp-restore-";
 
-  @Parameters(arity = "0..1", paramLabel = "FILE", description = "The backup.") @Nullable Path given;
+  @Parameters(arity = "0..1", paramLabel = "FILE", description = "The backup.")
+  @Nullable Path given;
 
   @Option(
       names = "--config",
@@ -59,25 +61,30 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (past.isArchive() && !whole) {
-      throw new ConfigException("--archive needs --whole; to bring back single entries, see 'ratchet recover --help'");
+      throw new ConfigException(
+          "--archive needs --whole; to bring back single entries, see 'ratchet recover --help'");
     }
     Path file = past.backup(given);
     try (BackupFile backup = past.key.open(file)) {
       BackupFile.Manifest manifest = backup.manifest();
-      
+
       Path target =
           (data != null ? data : dataOfSameCluster(file, manifest)).toAbsolutePath().normalize();
       DataDirectory.createPrivate(target);
       requireEmpty(target);
       // It appears by one rename, so neither a server nor a rerun finds half of a restore.
       Path scratch = Files.createTempDirectory(target, SCRATCH);
-      String time; List<String> undone; try (var _ = DirectoryLock.forUnpacking(scratch)) {
+      String time;
+      List<String> undone;
+      try (var _ = DirectoryLock.forUnpacking(scratch)) {
         Path partial = Files.createDirectory(scratch.resolve("data"));
-        Undone later = new Undone(); time = past.unpack(backup, partial, later);
+        Undone later = new Undone();
+        time = past.unpack(backup, partial, later);
         // Before 0.4.0, a server backed up its damage too.
         Verification.ofStore(DataDirectory.entriesOf(DataDirectory.stateIn(partial)));
         undone = linesOf(later, partial, scratch);
- Config server = (whole || data == null) && Files.exists(config) ? Config.load(config) : null;
+        Config server =
+            (whole || data == null) && Files.exists(config) ? Config.load(config) : null;
         FoundingTicket ticket =
             FoundingTicket.issue(data == null ? server : null, System.err::println);
         if (whole) {
@@ -96,13 +103,15 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       System.out.printf(
           "Restored %s as of %s into %s. %s%n",
-          past.isArchive() ? "the directory" : Wording.safe(manifest.server()), Wording.safe(time),
+          past.isArchive() ? "the directory" : Wording.safe(manifest.server()),
+          Wording.safe(time),
           target,
           whole
               ? "Start the server, and then the others with empty data directories."
               : "Start the server. It will fetch all later changes from any server that has them; to give those up, restore with --whole.");
       if (!undone.isEmpty()) {
-        System.out.println("That has undone these disables, deletes and resets. Make them again if they were right:");
+        System.out.println(
+            "That has undone these disables, deletes and resets. Make them again if they were right:");
         undone.forEach(System.out::println);
       }
     }

@@ -1,18 +1,14 @@
 package dev.ratchet.cli.reconcile;
 
-import dev.ratchet.admin.api.Messages.Note;
-import dev.ratchet.server.config.ConfigException;
-import dev.ratchet.cli.copy.PastDirectory;
 import dev.ratchet.cli.connect.ClusterOptions;
 import dev.ratchet.cli.connect.OneServer;
-import dev.ratchet.cli.copy.BackupKey;
-import dev.ratchet.cli.copy.LackingSites;
+import dev.ratchet.cli.copy.PastDirectory;
 import dev.ratchet.reconcile.api.Plans.Renumbering;
 import dev.ratchet.reconcile.api.Plans.Standings;
 import dev.ratchet.reconcile.api.Recovering;
 import dev.ratchet.reconcile.recover.BackupEntries;
 import dev.ratchet.reconcile.recover.Recovery;
-import dev.ratchet.server.setup.Credentials;
+import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.setup.Scratch;
 import dev.ratchet.transfer.backup.BackupFile;
 import dev.ratchet.transfer.backup.StoredEntries;
@@ -28,11 +24,16 @@ import picocli.CommandLine.Parameters;
 /** {@code ratchet recover}. */
 @Command(
     name = "recover",
-    description = "Put chosen entries or attributes from a backup or an archive back into the running cluster.")
+    description =
+        "Put chosen entries or attributes from a backup or an archive back into the running cluster.")
 public final class RecoverCommand implements Callable<Integer> {
   @Mixin OneServer server = new OneServer();
 
-  @Parameters(arity = "1..*", paramLabel = "[FILE] DN", description = "The backup, unless --archive is given, and then the entries, by the names that they have there. It is unpacked in $TMPDIR for the time.")
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "[FILE] DN",
+      description =
+          "The backup, unless --archive is given, and then the entries, by the names that they have there. It is unpacked in $TMPDIR for the time.")
   List<String> words = List.of();
 
   @Option(names = "--subtree", description = "Also the entries below them.")
@@ -65,11 +66,7 @@ public final class RecoverCommand implements Callable<Integer> {
     try (Scratch scratch = Scratch.forBackup()) {
       Path unpacked = scratch.folder;
       try (BackupFile source = past.key().open(backup, scratch)) {
-        String cluster =
-            server.target.actsAsPerson()
-                ? session.get("cluster-id", Note.class).message()
-                : Credentials.load(connection.credentials()).clusterId().toString();
-        if (!source.manifest().cluster().equals(cluster)) {
+        if (!source.manifest().cluster().equals(server.target.clusterId(connection))) {
           throw new IOException(backup + " is a backup of another cluster");
         }
         var _ = past.unpack(source, unpacked, null);

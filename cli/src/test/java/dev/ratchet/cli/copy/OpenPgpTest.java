@@ -103,7 +103,7 @@ class OpenPgpTest {
   private byte[] decrypt(byte[] bytes, String key) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     Path file = Files.write(folder.resolve("message"), bytes);
- new OpenPgp.SecretKeys(folder.resolve(key)).decrypt(file, out);
+    new OpenPgp.SecretKeys(folder.resolve(key)).decrypt(file, out);
     return out.toByteArray();
   }
 }

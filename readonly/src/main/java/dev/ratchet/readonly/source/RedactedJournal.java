@@ -1,12 +1,8 @@
 package dev.ratchet.readonly.source;
 
-import dev.ratchet.replication.log.Stretch;
-import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.readonly.link.Waits;
 import dev.ratchet.replication.Replica;
-import dev.ratchet.replication.port.Journal;
-import dev.ratchet.replication.record.Mount;
-import dev.ratchet.replication.record.PlainChanges;
+import dev.ratchet.replication.log.Stretch;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.server.ServingParts;
@@ -113,7 +109,7 @@ final class RedactedJournal {
   }
 
   private Stretch step(Replica replica, long usn, long untilUsn) {
- return Stretch.after(usn, untilUsn, replica.ledger(), run.journal());
+    return Stretch.after(usn, untilUsn, replica.ledger(), run.journal());
   }
 
   private static Part redact(Stretch step, Schema schema) {

@@ -1,12 +1,12 @@
 package dev.ratchet.replication.log;
 
 import dev.ratchet.model.ChangeBlock;
-import dev.ratchet.replication.port.Journal;
 import dev.ratchet.replication.ledger.Ledger;
-import java.util.List;
+import dev.ratchet.replication.port.Journal;
 import dev.ratchet.replication.record.Mount;
 import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.record.Position;
+import java.util.List;
 
 /**
  * What a journal has from one USN up to another, for a reader outside the core.

@@ -62,7 +62,8 @@ public final class Payload {
 
   public static byte[] encode(List<Op> ops, Provenance provenance) {
     int format = formatOf(ops, provenance.needsFifthFormat() ? Format.FIFTH : Format.FOURTH);
- return new ByteWriter(256).unsignedByte(provenance.leadMillis() != 0 ? Format.SIXTH : format)
+    return new ByteWriter(256)
+        .unsignedByte(provenance.leadMillis() != 0 ? Format.SIXTH : format)
         .list(ops, Payload::writeOp)
         .bytes(provenance.encode())
         .toArray();

@@ -27,7 +27,8 @@ public record Provenance(
     long waitedMillis,
     List<String> wholeSets,
     long forwardId,
-    KeptValues kept, long leadMillis) {
+    KeptValues kept,
+    long leadMillis) {
   public Provenance(Author author, String server, List<Overwritten> overwritten) {
     this(author, server, overwritten, 0, List.of(), 0, KeptValues.NONE, 0);
   }
@@ -75,7 +76,8 @@ public record Provenance(
         in.hasMore() ? in.varLong() : 0,
         in.hasMore() ? in.texts() : List.of(),
         in.hasMore() ? in.varLong() : 0,
-        in.hasMore() ? KeptValues.read(in) : KeptValues.NONE, in.hasMore() ? in.varLong() : 0);
+        in.hasMore() ? KeptValues.read(in) : KeptValues.NONE,
+        in.hasMore() ? in.varLong() : 0);
   }
 
   private static Prior readPrior(ByteReader in) {
@@ -101,14 +103,20 @@ public record Provenance(
     if (needsFifthFormat()) {
       out.varLong(waitedMillis).texts(wholeSets).varLong(forwardId);
     }
-    if (!kept.equals(KeptValues.NONE) || leadMillis != 0) { kept.write(out); } if (leadMillis != 0) { out.varLong(leadMillis); }
+    if (!kept.equals(KeptValues.NONE) || leadMillis != 0) {
+      kept.write(out);
+    }
+    if (leadMillis != 0) {
+      out.varLong(leadMillis);
+    }
     return out;
   }
 
   boolean needsFifthFormat() {
     return waitedMillis != 0
         || !wholeSets.isEmpty()
-        || forwardId != 0 || leadMillis != 0
+        || forwardId != 0
+        || leadMillis != 0
         || !kept.equals(KeptValues.NONE);
   }
 

@@ -1,6 +1,5 @@
 package dev.ratchet.transfer.backup;
 
-import dev.ratchet.transfer.backup.BackupFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
@@ -11,8 +10,9 @@ import java.time.Duration;
 
 /** Writes files that hold password hashes: whole or not at all, and for their owner alone. */
 public final class Output {
- /** Ends the name of a file that is being written. */
- public static final String PARTIAL = ".partial";
+  /** Ends the name of a file that is being written. */
+  public static final String PARTIAL = ".partial";
+
   private static final Duration SYNC_PAUSE = Duration.ofMillis(50);
 
   public interface Writer {
@@ -23,13 +23,17 @@ public final class Output {
 
   /** For a command's result. A signal leaves no part of it behind. */
   public static void create(Path file, Writer writer) throws IOException {
-    add(file, partial -> {
-      partial.toFile().deleteOnExit();
-      writer.write(partial);
-    });
+    add(
+        file,
+        partial -> {
+          partial.toFile().deleteOnExit();
+          writer.write(partial);
+        });
   }
 
-  /** For a process that writes files without end, and deletes at its start what a signal has left. */
+  /**
+   * For a process that writes files without end, and deletes at its start what a signal has left.
+   */
   public static void add(Path file, Writer writer) throws IOException {
     Path folder = file.toAbsolutePath().resolveSibling("");
     if (Files.exists(file)) {
@@ -47,7 +51,11 @@ public final class Output {
       } finally {
         hurry.interrupt();
       }
-      channel.force(true); Files.move(partial, file); } finally { Files.deleteIfExists(partial); }
+      channel.force(true);
+      Files.move(partial, file);
+    } finally {
+      Files.deleteIfExists(partial);
+    }
     BackupFile.sync(folder);
   }
 

@@ -57,6 +57,11 @@ public final class Model {
         position(server), at -> new View(at.writes.stream().mapToObj(writes::get).toList(), hour));
   }
 
+  /** What a server would show that had every write so far. */
+  public View viewOfAll() {
+    return new View(List.copyOf(writes), hour);
+  }
+
   /** The requests that a server has, oldest first. */
   public List<Deed> deeds(String server) {
     return known.get(server).stream().skip(FOUNDING.size()).mapToObj(deeds::get).toList();
