@@ -1,0 +1,86 @@
+# The archive
+
+## The problem
+
+A model that tried 0.7.0 as a hospital would restored the whole directory from a backup. Two people who had left since then could sign in again, and the history was gone.
+A journal has six hours of changes, but it lies on the disks that such a disaster takes. So something outside must hold every saved change, and a restore must be able to stop at any time.
+
+Unless a figure is given, the losing options below were weighed and not built.
+
+## What the archive is
+
+| Option | Verdict |
+|---|---|
+| A server that takes no clients | No. It would enter rosters, roll calls and trims, so its absence would cost the cluster something. Its journal is trimmed, and has mounts. |
+| A read-only server that keeps its stream | No. That stream has no secrets and no authors, and takes layers for a backlog. A layer has only the last values, so it cannot be cut by time. |
+| A client of the change feed | No. It gets entries without stamps, and cannot be applied to a backup. |
+| **A reader of journals, over the admin port** | Chosen. The server remembers nothing of it. It reads a journal by the same `Stretch` as the read-only servers' source, and a backup by the usual route. |
+
+Like a read-only server it knows each origin's last change, so it can go on at any server. It takes only what a whole site shows. So a revert of its source leaves it with nothing that the cluster lacks.
+
+Each journal has causes before effects, and so has any merge of journals that takes each change where it first comes. That lets several threads fill one archive without agreeing on anything.
+One server is enough while its wave reaches every site. Otherwise each site has a reader, since a dead line costs 5 s for each server that is tried, and one thread would fall behind on the side that works.
+
+## Mounts
+
+After a heal or a revert, a source's journal may have one mount in place of a backlog.
+
+| Option | Verdict |
+|---|---|
+| Keep the layers | No. They have no authors, no old values and no times, so no moment within them could be restored. |
+| **Fetch the changes from a server that has them** | Chosen. Each change is in its own origin's journal, behind nothing but its causes. So the first change that the archive lacks can always be read there, even if both sides of a heal have mounted the other's. |
+
+If that server is gone, or has trimmed the change or got it back as a layer, there is a gap. After 10 s the archive takes a new backup and goes on.
+The missing changes have unknown dates, so the gap reaches back to the last time at which it had every site's writes.
+
+The first plan also began anew when only one site was blocked. But in a long cut each side's backup lacks what the other has trimmed, and it would have swung between them. It now stays with the side that it can read, and says that it is behind.
+
+## Cutting by time
+
+A write is dated between its beginning and its saving, so "dated before T" is nearly the rule. But clocks may differ by 20 ms, and a change crosses a site in one. An effect can then be dated before its cause.
+
+| Option | Verdict |
+|---|---|
+| Stop at the first change that is too late | No. It drops all of a cut-off site's writes, which come later in the archive. |
+| Drop whatever follows an excluded change, and is dated within the clocks' error of it | No. It drops saved writes that depend on nothing, and that error has no firm bound. |
+| Tell from USNs, which count what a server had | No. A cause has a lower USN, but in a cut both sides count on, and so do changes that are no causes. |
+| Never date a write before those that its server has seen | No. One wrong clock would move every later version and every history's times. |
+| **A write says how far the latest date that its server had seen lies ahead of its own** | Chosen. It is one number in the provenance, absent unless clocks differ, and nothing merges by it. |
+
+A write counts by its date plus that lead. The sum never falls along a chain of causes, so the cut is closed under them. Once an origin's write is left out, so is all that follows it from that origin.
+A server learns dates only from changes that it journals one by one. So the argument assumes that a restart or a mount takes longer than the clocks differ.
+
+The core's own records have no say. A server at its gate dates them by an unchecked clock, and one dated tomorrow would have ended its origin's writes. They are kept up to where the archive has all that was saved before T. The new epoch clears nearly all of them.
+
+Each piece, which is about a second of changes, also notes the source's time after it was read. Pieces from before T are copied into the backup's journal as they are. Only the few around T are unpacked.
+If those times go back over T, it names two moments, and is refused.
+
+T itself is left out. So the time that the history shows for a bad change is the one to give.
+
+## Knowing that a moment is whole
+
+Each piece notes up to when the archive has one site's writes, and every site's. A moment is exact once the second has passed it. With only the first, a site was out of reach. The restore then warns and goes on, since that is the usual state after a disaster in a cut.
+
+## Files
+
+The archive's machine cannot read what it has encrypted, yet must go on after a crash. So each piece has a plain head, with heads, times, claimed pools and checksums. Each head has the checksum of the one before. Without that, a copy on write-once storage could mix pieces from before and after the archive's own revert.
+
+Files are never appended to, so there is one a second. Six hundred are joined by plain concatenation, which needs no key. An empty file names the last piece, or a lost last file would pass for an earlier end.
+
+A backup has its journal's unsaved end. It counts only once the same run has confirmed that all of that is saved. It also has a keeper's history: rebuilding that from the pieces would lose all that is older than the archive.
+
+## IDs
+
+The restore claims every pool that any piece names, in the restored journal, before the epoch begins. Passing them as a host's note would have been less code, but that note is dropped when it is too large.
+The usual skip of 32,768 pools then begins after the archive's end, and so also covers claims that it never saw.
+
+## The archive as a witness, which is not built
+
+These parts are in place for it:
+
+- Every server's ledger has a mark which says that this epoch has an archive, and how far it had got. A gate can know from its own disk that it must ask.
+- The archive already asks each source whether it lacks any of its heads. It takes nothing from one that has heard every site and still does. Today it then begins anew after 10 s, and a restore makes the operator choose.
+- A reopen or a restore changes the *timeline*, so the archive can tell writes that were given up from those that were lost.
+- Rolling forward is the restore without a time.
+
+What is missing is an answer from a server at its gate, and the gate's wait. The archive calls the servers, so they need no address for it.
