@@ -60,6 +60,20 @@ class PackedCacheTest {
   }
 
   @Test
+  void anyNumberOfUnreadChangesLeaveTheRecordAsItIsStored() {
+    CachedStore cached = store.directory.published().store();
+    long id = store.id("cn=c7,dc=x");
+
+    for (int unread = 1; unread < 20; unread++) {
+      for (int i = 0; i < unread; i++) {
+        store.write(modify(id, set("title", unread + " " + i)));
+      }
+      assertThat(unread % 2 == 0 ? cached.cachedRecord(id) : cached.row(id).bytes())
+          .isEqualTo(cached.uncachedRow(id).bytes());
+    }
+  }
+
+  @Test
   void aWriteChangesAPackedRecord() {
     store.write(modify(store.id("cn=c7,dc=x"), set("title", "nurse")));
 

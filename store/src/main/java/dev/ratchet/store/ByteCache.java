@@ -94,6 +94,11 @@ final class ByteCache implements AutoCloseable {
 
   /** {@code space} keeps equal keys of different kinds apart, and is below 256. */
   byte[] get(int space, byte[] key, UnaryOperator<byte[]> load) {
+    return get(space, key, load, UnaryOperator.identity());
+  }
+
+  /** The same, but what {@code finish} makes of a cached value takes that value's place. */
+  byte[] get(int space, byte[] key, UnaryOperator<byte[]> load, UnaryOperator<byte[]> finish) {
     checkOpen();
     long hash = hash(space, key);
     Shard shard = shard(hash);
@@ -101,18 +106,36 @@ final class ByteCache implements AutoCloseable {
     long position = find(shard, hash, space, key);
     byte[] value = value(shard, position, key);
     (value == null ? misses : hits).increment();
-    if (value == null || shard.ring.isOld(position)) {
-      value = value == null ? load.apply(key) : value;
-      offer(space, key, value, ticket);
+    if (value != null && !shard.ring.isOld(position)) {
+      return finished(space, key, hash, value, finish, ticket);
     }
+    value = value == null ? load.apply(key) : finish.apply(value);
+    offer(space, key, value, ticket);
     return value;
   }
 
-  /** Like {@link #get}, for a reader that must not change what is cached. */
+  /** Like {@link #get}, for a reader that must not change which keys are cached. */
   byte @Nullable [] peek(int space, byte[] key) {
+    return peek(space, key, UnaryOperator.identity());
+  }
+
+  byte @Nullable [] peek(int space, byte[] key, UnaryOperator<byte[]> finish) {
     long hash = hash(space, key);
     Shard shard = shard(hash);
-    return value(shard, find(shard, hash, space, key), key);
+    long ticket = ticket();
+    return value(shard, find(shard, hash, space, key), key) instanceof byte[] value
+        ? finished(space, key, hash, value, finish, ticket)
+        : null;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private byte[] finished(
+      int space, byte[] key, long hash, byte[] value, UnaryOperator<byte[]> finish, long ticket) {
+    byte[] finished = finish.apply(value);
+    if (finished != value) {
+      publish(new Copy(space, key, hash, append(shard(hash), space, key, finished)), ticket);
+    }
+    return finished;
   }
 
   private long find(Shard shard, long hash, int space, byte[] key) {

@@ -1,5 +1,6 @@
 package dev.ratchet.store;
 
+import java.util.HashMap;
 import dev.ratchet.state.Row;
 import dev.ratchet.state.RowSummaries;
 import dev.ratchet.state.StateCodec;
@@ -22,8 +23,14 @@ public final class CachedStore implements AutoCloseable {
   /** How many IDs of a term are cached. A term that gives this many may have more. */
   public static final int TERM_HEAD_IDS = 48;
 
-  /** From this many in a batch, another thread folds cached records while the batch is written. */
-  private static final int MANY_RECORDS = 128;
+  /**
+   * A cached record takes so many changes at its end before a write folds it. Until then its next
+   * reader does, since most are changed again or leave the cache unread.
+   */
+  private static final int MOST_UNFOLDED = 8;
+
+  /** A larger record would hold up that reader's thread. */
+  private static final int MOST_UNFOLDED_BYTES = 8 << 10;
 
   /** A batch holds about this much of cached records on the heap. The rest leave the cache. */
   private static final int MAX_HELD_BYTES = 8 << 20;
@@ -85,7 +92,8 @@ public final class CachedStore implements AutoCloseable {
 
   /** The live entry with this ID. */
   public @Nullable Row row(long id) {
-    Row row = Row.live(id, packer.unpack(cache.get(ENTRY, Keys.number(id), loadPacked)));
+    byte[] cached = cache.get(ENTRY, Keys.number(id), loadPacked, CachedStore::folded);
+    Row row = Row.live(id, packer.unpack(cached));
     RowWatch.CURRENT.orElse(RowWatch.NONE).read(id);
     return row;
   }
@@ -116,9 +124,13 @@ public final class CachedStore implements AutoCloseable {
 
   /** The folded record if it is cached. Asking does not keep it there. */
   public byte @Nullable [] cachedRecord(long id) {
-    return cache.peek(ENTRY, Keys.number(id)) instanceof byte[] cached
+    return cache.peek(ENTRY, Keys.number(id), CachedStore::folded) instanceof byte[] cached
         ? packer.unpack(cached)
         : null;
+  }
+
+  private static byte[] folded(byte[] cached) {
+    return RecordPacker.hasHeader(cached) ? cached : StateCodec.fold(cached);
   }
 
   private byte[] loadPacked(byte[] key) {
@@ -328,7 +340,7 @@ public final class CachedStore implements AutoCloseable {
   private void writeThrough(
       KeyValueBatch batch, Runnable commit, Keeping keeping, Map<ByteBuffer, byte[]> liveClaims) {
     ByteCache.Writes writes = cache.new Writes();
-    Map<Long, NewRecord> records = new LinkedHashMap<>();
+    Map<Long, NewRecord> records = new HashMap<>();
     long heldBytes = 0;
     for (int i = 0; i < batch.size(); i++) {
       KeyValueBatch.Kind kind = batch.kind(i);
@@ -341,13 +353,12 @@ public final class CachedStore implements AutoCloseable {
             // The new record stays unpacked, since every write waits for this thread.
             byte[] old = packer.unpack(cached);
             heldBytes += old.length;
-            NewRecord record = new NewRecord(old, batch, i);
+            NewRecord record = new NewRecord(old, batch.value(i));
             writes.keep(ENTRY, key, record);
             records.put(Keys.lastNumber(key), record);
           } else if (!records.isEmpty()
               && records.get(Keys.lastNumber(key)) instanceof NewRecord earlier) {
-
-            earlier.appendedLater = Keys.join(earlier.appendedLater, batch.value(i));
+            earlier.appended = Keys.join(earlier.appended, batch.value(i));
           }
           summaries.outdate(Keys.lastNumber(key), writes);
         }
@@ -372,37 +383,28 @@ public final class CachedStore implements AutoCloseable {
         }
       }
     }
-    if (records.size() >= MANY_RECORDS) {
-      ForkJoinPool.commonPool().execute(() -> records.values().forEach(NewRecord::get));
-    }
     // If this fails the keys stay uncached for good, which is right whatever was written.
     commit.run();
     writes.end();
     versions.end();
   }
 
-  /** What one batch makes of a cached record. Whichever thread asks first works it out. */
+  /** What one batch makes of a cached record. */
   private static final class NewRecord implements Supplier<byte[]> {
     private final byte[] old;
-    private final KeyValueBatch batch;
-    private final int write;
-    private byte[] appendedLater = Database.NONE;
-    private volatile byte @Nullable [] record;
+    private byte[] appended;
 
-    NewRecord(byte[] old, KeyValueBatch batch, int write) {
+    NewRecord(byte[] old, byte[] appended) {
       this.old = old;
-      this.batch = batch;
-      this.write = write;
+      this.appended = appended;
     }
 
     @Override
     public byte[] get() {
-      byte[] known = record;
-      if (known == null) {
-        known = StateCodec.fold(old, Keys.join(batch.value(write), appendedLater));
-        record = known;
-      }
-      return known;
+      byte[] record = Keys.join(old, appended);
+      return record.length > MOST_UNFOLDED_BYTES || StateCodec.fragmentCount(record) > MOST_UNFOLDED
+          ? StateCodec.fold(record)
+          : record;
     }
   }
 

@@ -109,7 +109,8 @@ final class RecordPacker implements AutoCloseable {
     return hasHeader(record) ? Keys.join(new byte[HEADER_BYTES], record) : record;
   }
 
-  private static boolean hasHeader(byte[] bytes) {
+  /** Bytes without one are the record itself. */
+  static boolean hasHeader(byte[] bytes) {
     return bytes.length > 0 && bytes[0] == 0;
   }
 

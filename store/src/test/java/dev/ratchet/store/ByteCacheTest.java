@@ -32,6 +32,32 @@ class ByteCacheTest {
   }
 
   @Test
+  void aValueIsFinishedOnce() {
+    cache.get(0, KEY, _ -> new byte[] {1});
+
+    assertThat(cache.peek(0, KEY, _ -> new byte[] {2})).containsExactly(2);
+    assertThat(cache.peek(0, KEY)).containsExactly(2);
+  }
+
+  @Test
+  void aValueThatAWriteOvertakesWhileItIsFinishedIsNotKept() {
+    cache.get(0, KEY, _ -> new byte[] {1});
+
+    cache.peek(
+        0,
+        KEY,
+        _ -> {
+          ByteCache.Writes writes = cache.new Writes();
+          writes.begin(0, KEY);
+          writes.keep(0, KEY, () -> new byte[] {3});
+          writes.end();
+          return new byte[] {2};
+        });
+
+    assertThat(cache.peek(0, KEY)).containsExactly(3);
+  }
+
+  @Test
   void givesRightValuesWhileItOverflowsAndKeepsWhatIsBusy() {
     Random random = new Random(1);
     int[] busyLoads = {0};
