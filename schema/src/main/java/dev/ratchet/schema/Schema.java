@@ -39,6 +39,8 @@ public final class Schema {
   /** The subschema entry. Its stored attributeTypes and objectClasses are the additions. */
   public static final Dn ENTRY = Dn.of("cn=schema");
 
+  private static final int LONGEST_KEPT_NAME = 256;
+
   private final List<AttributeType> types;
   private final List<ObjectClass> classes;
   private final List<String> addedTypes;
@@ -51,6 +53,9 @@ public final class Schema {
   private final Map<String, ObjectClass> classesByName = new HashMap<>(512);
   private final Map<AttributeType, List<AttributeType>> subtypes = new HashMap<>();
   private final Map<ObjectClass, Filter> instanceFilters = new ConcurrentHashMap<>();
+
+  /** A race on a slot is harmless, as the elements are immutable. */
+  private final @Nullable AttributeType[] unknownTypes = new AttributeType[512];
 
   Schema(
       List<AttributeType> types,
@@ -165,12 +170,24 @@ public final class Schema {
   /** Finds a type by name, alias or OID. An unknown name gets a stand-in that ignores case. */
   public AttributeType type(String name) {
     AttributeType type = StandardSchema.find(typesByName, name);
-    return type != null
-        ? type
-        : AttributeType.unknown(
+    return type != null ? type : unknown(name);
+  }
+
+  /** Every reset asks for keys that few schemas define, and making a type is slow. */
+  private AttributeType unknown(String name) {
+    int slot = name.hashCode() & (unknownTypes.length - 1);
+    if (unknownTypes[slot] instanceof AttributeType made && made.name().equals(name)) {
+      return made;
+    }
+    AttributeType type =
+        AttributeType.unknown(
             name,
             formerTypes.ruleSince(name, above -> StandardSchema.find(typesByName, above)),
             formerTypes.rules(List.of(name)));
+    if (name.length() <= LONGEST_KEPT_NAME) {
+      unknownTypes[slot] = type;
+    }
+    return type;
   }
 
   /** Whether records may hold the type's values under one of its aliases. */

@@ -92,9 +92,7 @@ public final class Ber {
   }
 
   public static String name(byte[] bytes, int attribute) {
-    int name = content(bytes, attribute);
-    int start = content(bytes, name);
-    return new String(bytes, start, end(bytes, name) - start, UTF_8);
+    return NameCache.text(bytes, attribute);
   }
 
   public static boolean anyValue(byte[] bytes, int attribute, ValueTest test) {

@@ -1,5 +1,7 @@
 package dev.ratchet.state;
 
+import java.util.Comparator;
+import java.util.Collections;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.state.StampedValues.Element;
@@ -222,7 +224,7 @@ public final class EntryState {
   }
 
   void put(Deletion deletion) {
-    int at = find(deletions, deletion, (a, b) -> a.stamp().compareTo(b.stamp()));
+    int at = Collections.binarySearch(deletions, deletion, Comparator.comparing(Deletion::stamp));
     deletions = new ArrayList<>(deletions);
     if (at < 0) {
       deletions.add(-at - 1, deletion);
@@ -232,7 +234,7 @@ public final class EntryState {
   }
 
   public void put(MemberLink link) {
-    int at = find(links, link, MemberLink::order);
+    int at = find(link);
     if (at < 0) {
       links.add(-at - 1, link);
     } else {
@@ -362,20 +364,16 @@ public final class EntryState {
   }
 
   public @Nullable MemberLink link(long group, MemberKind kind) {
-    int at = find(links, new MemberLink(group, kind, false, IMPORTED), MemberLink::order);
+    int at = find(new MemberLink(group, kind, false, IMPORTED));
     return at < 0 ? null : links.get(at);
   }
 
-  private int find(String attribute) {
-    return find(attributes, attribute, (held, name) -> order(held.name(), name));
-  }
-
   /** Binary search that tries the end first, since records are read in order. */
-  private static <T, K> int find(List<T> sorted, K key, ToIntBiFunction<T, K> comparison) {
+  private int find(String attribute) {
     int low = 0;
-    int high = sorted.size() - 1;
+    int high = attributes.size() - 1;
     for (int at = high; low <= high; at = (low + high) >>> 1) {
-      int order = comparison.applyAsInt(sorted.get(at), key);
+      int order = order(attributes.get(at).name(), attribute);
       if (order == 0) {
         return at;
       } else if (order < 0) {
@@ -387,10 +385,36 @@ public final class EntryState {
     return -low - 1;
   }
 
+  private int find(MemberLink link) {
+    return links.isEmpty() || MemberLink.order(links.getLast(), link) < 0
+        ? -links.size() - 1
+        : Collections.binarySearch(links, link, MemberLink::order);
+  }
+
   /** objectClass, then the alphabet: an order that does not depend on the order of arrival. */
   static int order(String a, String b) {
     boolean aFirst = a.equals(OBJECT_CLASS);
     boolean bFirst = b.equals(OBJECT_CLASS);
-    return aFirst || bFirst ? Boolean.compare(bFirst, aFirst) : a.compareToIgnoreCase(b);
+    return aFirst || bFirst ? Boolean.compare(bFirst, aFirst) : compareIgnoringCase(a, b);
+  }
+
+  /** As {@link String#compareToIgnoreCase}, which looks up each letter that differs in a table. */
+  private static int compareIgnoringCase(String a, String b) {
+    for (int i = 0, end = Math.min(a.length(), b.length()); i < end; i++) {
+      char x = a.charAt(i);
+      char y = b.charAt(i);
+      if (x != y) {
+        if ((x | y) > Byte.MAX_VALUE) {
+          return a.compareToIgnoreCase(b);
+        } else if (lower(x) != lower(y)) {
+          return lower(x) - lower(y);
+        }
+      }
+    }
+    return a.length() - b.length();
+  }
+
+  private static int lower(char ascii) {
+    return ascii >= 'A' && ascii <= 'Z' ? ascii + 'a' - 'A' : ascii;
   }
 }

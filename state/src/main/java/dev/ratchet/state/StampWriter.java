@@ -28,7 +28,7 @@ final class StampWriter {
 
   private static final int MAX_REMEMBERED = 16;
 
-  final ByteWriter out = new ByteWriter();
+  final ByteWriter out = new ByteWriter(256);
   private final List<Stamp> seen = new ArrayList<>(4);
 
   void write(Stamp stamp) {

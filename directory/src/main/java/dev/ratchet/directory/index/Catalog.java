@@ -2,6 +2,7 @@ package dev.ratchet.directory.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.state.NameCache;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Attr;
@@ -76,9 +77,6 @@ public final class Catalog {
           Types.SUBSCHEMA_SUBENTRY,
           Types.STRUCTURAL_OBJECT_CLASS);
 
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
   private static final int MAX_INDEX_NUMBER = 0xFFFE;
 
   private final Schema schema;
@@ -88,16 +86,13 @@ public final class Catalog {
   private final boolean ownAliases;
   private final BitSet numbersOfNames = new BitSet();
   private final Map<String, List<Index>> byAttribute = new HashMap<>();
-
-  /** A race on a slot is harmless, as the elements are immutable. */
-  private final @Nullable Spelling[] spellings = new Spelling[2048];
+  private final NameCache<Attr> attrs;
 
   private @Nullable PieceSizes pieceSizes;
 
-  private record Spelling(long head, long tail, int length, byte[] name, Attr attr) {}
-
   private Catalog(Schema schema, List<Index> indexes, int nextNumber) {
     this.schema = schema;
+    attrs = new NameCache<>(schema::attr);
     this.indexes = List.copyOf(indexes);
     this.nextNumber = nextNumber;
     for (Index index : indexes) {
@@ -334,28 +329,6 @@ public final class Catalog {
 
   /** The description of the stored attribute at {@code attribute}, usually from a cache. */
   public Attr attr(byte[] bytes, int attribute) {
-    int name = Ber.content(bytes, attribute);
-    int start = Ber.content(bytes, name);
-    int end = Ber.end(bytes, name);
-    int length = end - start;
-    if (end < Long.BYTES) {
-      return schema.attr(new String(bytes, start, length, UTF_8));
-    }
-    // The name's last eight bytes or, if it is shorter, all of it; and its first eight.
-    long tail =
-        (long) LONGS.get(bytes, end - Long.BYTES) >>> (8 * Math.max(0, Long.BYTES - length));
-    long head = length > Long.BYTES ? (long) LONGS.get(bytes, start) : 0;
-    int slot = (int) (((head * 31 + tail) * 0x9E3779B97F4A7C15L) >>> 40) & (spellings.length - 1);
-    Spelling known = spellings[slot];
-    if (known == null
-        || known.head != head
-        || known.tail != tail
-        || known.length != length
-        || (length > 2 * Long.BYTES && !Arrays.equals(bytes, start, end, known.name, 0, length))) {
-      byte[] text = Arrays.copyOfRange(bytes, start, end);
-      known = new Spelling(head, tail, length, text, schema.attr(new String(text, UTF_8)));
-      spellings[slot] = known;
-    }
-    return known.attr;
+    return attrs.ofAttribute(bytes, attribute);
   }
 }
