@@ -1,7 +1,5 @@
 package dev.ratchet.state;
 
-import java.util.Comparator;
-import java.util.Collections;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.state.StampedValues.Element;
@@ -13,11 +11,12 @@ import dev.ratchet.state.change.Name;
 import dev.ratchet.state.change.Op;
 import dev.ratchet.state.change.Removals;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.LongPredicate;
-import java.util.function.ToIntBiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -386,7 +385,7 @@ public final class EntryState {
   }
 
   private int find(MemberLink link) {
-    return links.isEmpty() || MemberLink.order(links.getLast(), link) < 0
+    return links.isEmpty() || links.getLast().order(link) < 0
         ? -links.size() - 1
         : Collections.binarySearch(links, link, MemberLink::order);
   }

@@ -2,6 +2,7 @@ package dev.ratchet.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
@@ -62,7 +63,7 @@ public final class LaterLockout {
   public static @Nullable AttributeState start(EntryState state) {
     if (!(state.attribute(LOCKOUT) instanceof AttributeState.Whole lockout)
         || !(state.attribute(LOCK) instanceof AttributeState.Whole lock)
-        || lock.values().stream().anyMatch(LaterLockout::isPermanent)) {
+        || Lists.any(lock.values(), LaterLockout::isPermanent)) {
       return null;
     }
     if (state.attribute(PERMANENT_MARK) != null

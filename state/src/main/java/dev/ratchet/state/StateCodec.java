@@ -314,10 +314,12 @@ public final class StateCodec {
       switch (part) {
         case REMOVED_ATTRIBUTE ->
             state.put(AttributeState.Whole.of(NameCache.text(in), List.of(), stamps.read()));
-        case REMOVED_VALUE -> state.put(NameCache.text(in), new Element(in.bytes(), false, stamps.read()));
+        case REMOVED_VALUE ->
+            state.put(NameCache.text(in), new Element(in.bytes(), false, stamps.read()));
         case FORMER_NAMING_VALUE ->
             state.put(
-                NameCache.text(in), new Element(in.bytes(), false, stamps.read(), Element.Kind.NAMING));
+                NameCache.text(in),
+                new Element(in.bytes(), false, stamps.read(), Element.Kind.NAMING));
         case CONDENSED -> state.set(NameCache.text(in)).merge(Removals.read(in, record));
         case DELETION -> state.put(new Deletion(stamps.read(), in.varLong(), in.flag()));
         case NAME_GIVEN -> given = stamps.read();

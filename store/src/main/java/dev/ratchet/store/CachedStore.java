@@ -1,17 +1,15 @@
 package dev.ratchet.store;
 
-import java.util.HashMap;
 import dev.ratchet.state.Row;
 import dev.ratchet.state.RowSummaries;
 import dev.ratchet.state.StateCodec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;

@@ -13,6 +13,7 @@ import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.entry.OverruledValues;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.StrayReferences;
+import dev.ratchet.model.Lists;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
@@ -469,8 +470,8 @@ final class EntryEditor {
     for (Map.Entry<Attr, AttributeEditor> change : touched.entrySet()) {
       AttributeType type = change.getKey().type();
       int count = change.getValue().after().size();
-      if (count == 0 && type.operational() && change.getValue().before().isEmpty()) {
-        // As when a password reset lifts a lockout that only another server may have.
+      if (count == 0 && change.getValue().before().isEmpty()) {
+        // As when a password reset ends a lockout or a key that only another server may have.
         continue;
       }
       if (count == 0
@@ -478,7 +479,7 @@ final class EntryEditor {
           || type.equals(Types.OBJECT_CLASS)
           || ((!type.operational() || change.getKey().hasOptions())
               && change.getValue().before().isEmpty())
-          || rdn.avas().stream().anyMatch(ava -> schema.type(ava.type().name()).equals(type))) {
+          || Lists.any(rdn.avas(), ava -> schema.type(ava.type().name()).equals(type))) {
         return false;
       }
     }

@@ -177,6 +177,9 @@ final class LateWrites {
   }
 
   private List<Stall> waitedThrough(WriteJob job) {
+    if (stalls.isEmpty() || !precedes(job, stalls.getLast().noticedNanos)) {
+      return List.of();
+    }
     long now = pauses.nanos();
     return stalls.reversed().stream()
         .takeWhile(it -> precedes(job, it.noticedNanos))

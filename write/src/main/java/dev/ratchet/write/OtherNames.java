@@ -49,7 +49,7 @@ final class OtherNames {
   }
 
   long version() {
-    return names.stream().mapToLong(entry::version).max().orElse(0);
+    return names.isEmpty() ? 0 : names.stream().mapToLong(entry::version).max().orElse(0);
   }
 
   /**
@@ -81,7 +81,9 @@ final class OtherNames {
 
   /** All that are stored under these names. */
   List<byte[]> values() {
-    return names.stream().flatMap(name -> values(name).stream()).toList();
+    return names.isEmpty()
+        ? List.of()
+        : names.stream().flatMap(name -> values(name).stream()).toList();
   }
 
   private List<byte[]> values(String name) {

@@ -270,7 +270,9 @@ final class Reads {
   }
 
   List<KeptValues.KeptMembers> keptMembers() {
-    return members.values().stream().flatMap(each -> Stream.ofNullable(each.kept())).toList();
+    return members.isEmpty()
+        ? List.of()
+        : members.values().stream().flatMap(each -> Stream.ofNullable(each.kept())).toList();
   }
 
   StoredMembers members(@Nullable Entry group, MemberKind kind) {

@@ -71,7 +71,11 @@ final class SeenMoves {
       case Edit.MemberName text ->
           new long[] {BoundName.idIn(UidValue.nameIn(text.kind(), text.value()))};
       case Edit.Value value -> new long[] {BoundName.idIn(value.value())};
-      case Edit.Replace replace -> replace.values().stream().mapToLong(BoundName::idIn).toArray();
+      case Edit.Replace replace -> {
+        long[] ids = new long[replace.values().size()];
+        Arrays.setAll(ids, i -> BoundName.idIn(replace.values().get(i)));
+        yield ids;
+      }
       default -> new long[0];
     };
   }

@@ -1,6 +1,7 @@
 package dev.ratchet.write;
 
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Lists;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.state.AttributeState;
 import dev.ratchet.state.change.Edit;
@@ -46,11 +47,12 @@ final class YieldingEdits {
    * do. A step lies above those unless they follow a step themselves, so they seldom need a place.
    */
   static List<Edit> ofKeptVersions(List<Edit> edits, Entry before) {
-    if (edits.stream().noneMatch(Edit.Restate.class::isInstance)) {
+    if (!Lists.any(edits, Edit.Restate.class::isInstance)) {
       return edits;
     }
-    return edits.stream()
-        .map(edit ->
+    return Lists.map(
+        edits,
+        edit ->
             edit instanceof Edit.Restate kept
                     && before.state().attribute(kept.attribute())
                         instanceof AttributeState.Whole seen
@@ -58,7 +60,6 @@ final class YieldingEdits {
                     && kept.version() >= seen.version()
                     && kept.version() <= seen.version() + 1
                 ? edit.at(seen.stamp().step())
-                : edit)
-        .toList();
+                : edit);
   }
 }

@@ -2,6 +2,7 @@ package dev.ratchet.directory.entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.LaterLockout;
@@ -21,7 +22,7 @@ public final class Bars {
   }
 
   public static boolean disabled(Entry account) {
-    return account.values(Types.NS_ACCOUNT_LOCK.attr()).stream().anyMatch(Bars::isTrue)
+    return Lists.any(account.values(Types.NS_ACCOUNT_LOCK.attr()), Bars::isTrue)
         || isPermanent(account.first(Types.PWD_ACCOUNT_LOCKED_TIME.attr()));
   }
 

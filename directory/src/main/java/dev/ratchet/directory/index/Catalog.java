@@ -1,8 +1,5 @@
 package dev.ratchet.directory.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.ratchet.state.NameCache;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.Attr;
@@ -10,14 +7,11 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.MatchingRule;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
-import dev.ratchet.state.Ber;
+import dev.ratchet.state.NameCache;
 import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.store.Database;
 import dev.ratchet.store.Keys;
 import dev.ratchet.store.Sections;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

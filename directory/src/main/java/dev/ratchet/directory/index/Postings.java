@@ -3,6 +3,7 @@ package dev.ratchet.directory.index;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
@@ -126,8 +127,8 @@ public final class Postings {
       Consumer<byte[]> keys,
       @Nullable Consumer<IndexedValue> grams) {
     if (StrayReferences.isListed(type)
-        && attribute.values().stream()
-            .anyMatch(value -> StrayReferences.looksBound(value, 0, value.length))) {
+        && Lists.any(
+            attribute.values(), value -> StrayReferences.looksBound(value, 0, value.length))) {
       keys.accept(Keys.posting(StrayReferences.term(attribute.name()), id));
     }
     if (indexes.isEmpty()) {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps an account's {@link ServiceKeys} with its newest password, through one client's modify. */
 final class KeyEdits {
+  private static final Unpaired AWAITING_ALL = new Unpaired(Map.of(), Set.copyOf(ServiceKeys.ALL));
+
   private final Caller caller;
   private volatile ServiceKeys derived = ServiceKeys.NONE;
 
@@ -48,12 +50,7 @@ final class KeyEdits {
     Map<String, List<byte[]>> ahead = sets ? before(account, records.sentAt()).ahead() : Map.of();
     boolean awaitsKeys =
         sets && derived.ntHash().isEmpty() && ahead.isEmpty() && keysIn(write.given()).isEmpty();
-    caller
-        .sentKeys()
-        .put(
-            account.id(),
-            awaitsKeys ? new Unpaired(Map.of(), Set.copyOf(ServiceKeys.ALL)) : Unpaired.NONE,
-            records.now());
+    caller.sentKeys().put(account.id(), awaitsKeys ? AWAITING_ALL : Unpaired.NONE, records.now());
     return derived.mods(
         write,
         records.now(),

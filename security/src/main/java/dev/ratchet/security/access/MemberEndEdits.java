@@ -6,6 +6,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.EndedMembers;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.MemberEnd;
@@ -55,7 +56,7 @@ final class MemberEndEdits {
   static List<Mod> sparingHidden(
       @Nullable Entry group, List<Mod> given, Directory directory, ReadAccess reading)
       throws Refusal {
-    if (given.stream().noneMatch(MemberEndEdits::isEnd)) {
+    if (!Lists.any(given, MemberEndEdits::isEnd)) {
       return given;
     }
     Predicate<byte[]> hidden =
@@ -65,7 +66,7 @@ final class MemberEndEdits {
                 && !reading.entry(member);
     List<Mod> mods = new ArrayList<>();
     for (Mod mod : given) {
-      if (isEnd(mod) && (mod.attr().hasOptions() || mod.values().stream().anyMatch(hidden))) {
+      if (isEnd(mod) && (mod.attr().hasOptions() || Lists.any(mod.values(), hidden))) {
         throw Refusal.of(ResultCode.CONSTRAINT_VIOLATION, MemberEnd.SYNTAX);
       } else if (isEnd(mod)
           && group != null

@@ -2,6 +2,7 @@ package dev.ratchet.security.access;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.security.policy.Account;
@@ -62,8 +63,6 @@ record PasswordBookkeeping(
 
   /** What the client set itself is left alone. */
   private static List<Mod> apartFrom(List<Mod> given, List<Mod> extra) {
-    return extra.stream()
-        .filter(mod -> given.stream().noneMatch(own -> own.attr().equals(mod.attr())))
-        .toList();
+    return Lists.filter(extra, mod -> !Lists.any(given, own -> own.attr().equals(mod.attr())));
   }
 }

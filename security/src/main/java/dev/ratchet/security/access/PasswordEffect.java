@@ -2,6 +2,7 @@ package dev.ratchet.security.access;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
@@ -32,8 +33,8 @@ record PasswordEffect(List<byte[]> kept, List<byte[]> fresh) {
     }
     List<byte[]> set = PasswordWrites.valuesSet(mods);
     return new PasswordEffect(
-        after.stream().filter(value -> ValueList.indexOf(attr, set, value) < 0).toList(),
-        after.stream().filter(value -> ValueList.indexOf(attr, set, value) >= 0).toList());
+        Lists.filter(after, value -> ValueList.indexOf(attr, set, value) < 0),
+        Lists.filter(after, value -> ValueList.indexOf(attr, set, value) >= 0));
   }
 
   /** Whether it sets a password and leaves no earlier one. */

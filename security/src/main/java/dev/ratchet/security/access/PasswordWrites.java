@@ -175,11 +175,14 @@ public final class PasswordWrites {
 
   /** The last password that the update sets, or null if none stays or it came as a hash. */
   private static byte @Nullable [] newestText(ParsedWrite update, boolean mayGiveHash) {
-    List<Mod> sinceRemovalOfAll =
-        update.mods().reversed().stream()
-            .takeWhile(mod -> !isPassword(mod) || !mod.values().isEmpty())
-            .toList();
-    List<byte[]> set = valuesSet(sinceRemovalOfAll.reversed());
+    List<Mod> mods = update.mods();
+    int sinceRemovalOfAll = 0;
+    for (int i = 0; i < mods.size(); i++) {
+      if (isPassword(mods.get(i)) && mods.get(i).values().isEmpty()) {
+        sinceRemovalOfAll = i + 1;
+      }
+    }
+    List<byte[]> set = valuesSet(mods.subList(sinceRemovalOfAll, mods.size()));
     if (set.isEmpty()) {
       return null;
     } else if (!mayGiveHash || !StoredPassword.hasScheme(set.getLast())) {
@@ -191,10 +194,13 @@ public final class PasswordWrites {
   }
 
   static List<byte[]> valuesSet(List<Mod> mods) {
-    return mods.stream()
-        .filter(mod -> isPassword(mod) && mod.kind() != Mod.Kind.DELETE)
-        .flatMap(mod -> mod.values().stream())
-        .toList();
+    List<byte[]> values = new ArrayList<>(1);
+    for (Mod mod : mods) {
+      if (isPassword(mod) && mod.kind() != Mod.Kind.DELETE) {
+        values.addAll(mod.values());
+      }
+    }
+    return values;
   }
 
   /** Only for an account's own change: to anyone else the answer would give its passwords away. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.write.request.Mod;
@@ -20,7 +21,7 @@ public final class UnicodePasswords {
   private UnicodePasswords() {}
 
   public static boolean areIn(ParsedWrite update) {
-    return update.mods().stream().anyMatch(UnicodePasswords::isOne);
+    return Lists.any(update.mods(), UnicodePasswords::isOne);
   }
 
   private static boolean isOne(Mod mod) {

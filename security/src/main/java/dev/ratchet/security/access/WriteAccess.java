@@ -7,6 +7,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -40,7 +41,6 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -241,7 +241,7 @@ public final class WriteAccess implements WriteGuard {
   }
 
   private List<Mod> sparingHidden(Entry target, List<Mod> mods) throws Refusal {
-    return mods.stream().anyMatch(mod -> reading.hidesNamesIn(mod.attr()))
+    return Lists.any(mods, mod -> reading.hidesNamesIn(mod.attr()))
         ? reading.hiddenNames().sparingHidden(mods, target)
         : mods;
   }
@@ -318,9 +318,7 @@ public final class WriteAccess implements WriteGuard {
                 : effects(current, followingUpgrade(current, sparingHidden(current, given))),
             clock.millis());
     PasswordEffect passwords =
-        mods.stream().anyMatch(PasswordWrites::isPassword)
-            ? PasswordEffect.of(current, mods)
-            : null;
+        Lists.any(mods, PasswordWrites::isPassword) ? PasswordEffect.of(current, mods) : null;
     CodeUses.requireUnspent(current, copies ? List.of() : mods);
     boolean renews = passwords != null && passwords.renews();
     if (current.id() == caller.id()) {
@@ -331,7 +329,7 @@ public final class WriteAccess implements WriteGuard {
     if (mayBeRule(current)) {
       ConfigurationCheck.checkLimits(current, mods);
     }
-    boolean editsLock = mods.stream().anyMatch(LockEdits::isLock);
+    boolean editsLock = Lists.any(mods, LockEdits::isLock);
     if (editsLock && !manages(current) && Bars.disabled(current)) {
       throw denied("the help desk cannot enable a disabled account");
     }
@@ -361,9 +359,9 @@ public final class WriteAccess implements WriteGuard {
   /** Any stamp could later be taken for the trace of a limit that the rule has lost. */
   @Override
   public boolean keepsAbsent(Entry current, Attr attr) {
-    return Stream.of(RuleLimit.values())
-        .anyMatch(
-            limit -> limit.attr().equals(attr) && mayBeRule(current) && !limit.wasGiven(current));
+    return Lists.any(
+        List.of(RuleLimit.values()),
+        limit -> limit.attr().equals(attr) && mayBeRule(current) && !limit.wasGiven(current));
   }
 
   /** The update as it goes to the writer, which {@link #amend amends} only a modify. */
@@ -400,7 +398,7 @@ public final class WriteAccess implements WriteGuard {
   /** A sign-in may have replaced the hash that the old password was checked against. */
   private List<Mod> followingUpgrade(Entry current, List<Mod> mods) {
     if (!(checkedAgainst instanceof Entry then
-        && mods.stream().anyMatch(mod -> mod.kind() == Mod.Kind.DELETE)
+        && Lists.any(mods, mod -> mod.kind() == Mod.Kind.DELETE)
         && Account.holdsUpgradeOf(current, Account.passwordVersion(then)))) {
       return mods;
     }
@@ -447,9 +445,9 @@ public final class WriteAccess implements WriteGuard {
 
   @Override
   public List<Edit> ownEdits(Entry current, long timeMillis) {
-    return BarMark.kinds(current, amended, configuration, timeMillis).stream()
-        .map(bar -> bar.edit(current, timeMillis))
-        .toList();
+    return Lists.map(
+        BarMark.kinds(current, amended, configuration, timeMillis),
+        bar -> bar.edit(current, timeMillis));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.ratchet.security.policy;
 
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.LaterLockout;
@@ -70,7 +71,7 @@ public record BarMark(long versions, int deletions) {
   /** The kinds of bar that a modify sets. */
   public static List<Kind> kinds(
       Entry current, List<Mod> mods, Configuration configuration, long now) {
-    if (mods.stream().noneMatch(mod -> mayBar(mod, current))) {
+    if (!Lists.any(mods, mod -> mayBar(mod, current))) {
       return List.of();
     }
     return KINDS.stream().filter(kind -> sets(kind, current, mods, configuration, now)).toList();

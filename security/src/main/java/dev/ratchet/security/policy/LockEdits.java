@@ -2,6 +2,7 @@ package dev.ratchet.security.policy;
 
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Lists;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
@@ -9,7 +10,6 @@ import dev.ratchet.state.AttributeState;
 import dev.ratchet.state.EntryState;
 import dev.ratchet.write.request.Mod;
 import dev.ratchet.write.request.Refusal;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,19 +41,19 @@ public final class LockEdits {
    */
   public static List<Mod> complete(
       @Nullable Entry current, List<Mod> mods, Configuration configuration) throws Refusal {
-    if (mods.stream().noneMatch(mod -> isLock(mod) || mod.attr().equals(END))) {
+    if (!Lists.any(mods, mod -> isLock(mod) || mod.attr().equals(END))) {
       return mods;
     }
     List<byte[]> locks = ModifiedValues.after(current, LOCK, mods);
     byte[] lock = locks.isEmpty() ? null : locks.getLast();
-    List<Mod> all = new ArrayList<>(mods.stream().filter(mod -> !mod.attr().equals(END)).toList());
+    List<Mod> all = Lists.filter(mods, mod -> !mod.attr().equals(END));
     if (lock != null && !Bars.isPermanent(lock)) {
       byte[] given = ModifiedValues.after(current, END, mods).stream().findFirst().orElse(null);
       all.add(Account.endOf(lock, Account.lockoutEnd(current, lock, given, configuration)));
     } else if (current != null) {
       all.add(new Mod(Mod.Kind.REPLACE, END, List.of()));
     }
-    if (current != null && mods.stream().noneMatch(LockEdits::isLock) && !Bars.isPermanent(lock)) {
+    if (current != null && !Lists.any(mods, LockEdits::isLock) && !Bars.isPermanent(lock)) {
       all.add(new Mod(Mod.Kind.REPLACE, LOCK, locks));
     }
     return all;

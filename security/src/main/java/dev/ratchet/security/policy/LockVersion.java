@@ -2,6 +2,7 @@ package dev.ratchet.security.policy;
 
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Lists;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
@@ -46,11 +47,11 @@ public final class LockVersion {
   }
 
   public static LockVersion of(Entry current, List<Mod> mods, long nowMillis) {
-    List<Mod> locks = mods.stream().filter(LockEdits::isLock).toList();
+    List<Mod> locks = Lists.filter(mods, LockEdits::isLock);
     if (locks.isEmpty()) {
       return NONE;
     }
-    boolean permanent = locks.stream().anyMatch(mod -> anyPermanent(mod.values()));
+    boolean permanent = Lists.any(locks, mod -> anyPermanent(mod.values()));
     if (!permanent && !Bars.isPermanent(Account.lock(current))) {
       return KEPT;
     }
@@ -59,7 +60,7 @@ public final class LockVersion {
   }
 
   private static boolean anyPermanent(List<byte[]> values) {
-    return values.stream().anyMatch(Bars::isPermanent);
+    return Lists.any(values, Bars::isPermanent);
   }
 
   /** Whether that attribute gets a version apart from the change's. */

@@ -4,6 +4,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.write.request.Mod;
@@ -44,7 +45,7 @@ public final class Revocations {
 
   /** Refuses a write that makes the lists grow past their limit. The rule is null for an add. */
   public void requireRoom(@Nullable Entry rule, List<Mod> mods) throws Refusal {
-    if (mods.stream().noneMatch(mod -> mod.attr().equals(ATTR))) {
+    if (!Lists.any(mods, mod -> mod.attr().equals(ATTR))) {
       return;
     }
     long before = rule == null ? 0 : bytesByRule.getOrDefault(rule.id(), 0);

@@ -7,6 +7,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.ControlFlags;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
@@ -45,7 +46,7 @@ public final class StateViews {
    * @param current null for an add
    */
   public static List<Mod> expand(@Nullable Entry current, List<Mod> mods, long now) throws Refusal {
-    if (mods.stream().noneMatch(mod -> isView(mod.attr()))) {
+    if (!Lists.any(mods, mod -> isView(mod.attr()))) {
       return mods;
     }
     StateViews views = new StateViews(current, now);

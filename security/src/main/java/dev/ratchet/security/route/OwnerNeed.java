@@ -1,5 +1,6 @@
 package dev.ratchet.security.route;
 
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
@@ -73,8 +74,9 @@ public enum OwnerNeed {
               .map(ava -> schema.attr(ava.type().name()).type())
               .anyMatch(names.or(unique::contains));
       default ->
-          update.mods().stream()
-              .anyMatch(mod ->
+          Lists.any(
+              update.mods(),
+              mod ->
                   names.test(mod.attr().type())
                       || PosixNumber.mayBeAssigned(mod, unique, schema)
                       || (mod.kind() != Mod.Kind.DELETE && unique.contains(mod.attr().type()))

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
@@ -147,7 +148,7 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
     /** What the client sets itself is left alone. */
     void replace(String attribute, List<byte[]> values, List<Mod> mods) {
       Attr attr = schema.attr(attribute);
-      if (attr.type().known() && given.stream().noneMatch(mod -> mod.attr().equals(attr))) {
+      if (attr.type().known() && !Lists.any(given, mod -> mod.attr().equals(attr))) {
         mods.add(new Mod(Mod.Kind.REPLACE, attr, values));
       }
     }

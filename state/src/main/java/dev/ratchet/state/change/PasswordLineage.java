@@ -2,6 +2,7 @@ package dev.ratchet.state.change;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Lists;
 import dev.ratchet.model.Stamp;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -17,9 +18,9 @@ public record PasswordLineage(@Nullable Stamp found, List<Integer> positions) {
   public static final int NEW = -1;
 
   public static PasswordLineage of(@Nullable Stamp found, List<byte[]> before, List<byte[]> after) {
-    List<ByteBuffer> old = before.stream().map(ByteBuffer::wrap).toList();
+    List<ByteBuffer> old = Lists.map(before, ByteBuffer::wrap);
     return new PasswordLineage(
-        found, after.stream().map(ByteBuffer::wrap).map(old::indexOf).toList());
+        found, Lists.map(after, value -> old.indexOf(ByteBuffer.wrap(value))));
   }
 
   public static PasswordLineage decode(byte[] bytes) {
