@@ -21,6 +21,8 @@ A number is held if the index lists an entry that has it, be that live, hidden o
 The index loses a key only when changes become a layer. So a number is given out only once `HeldNumbers` has read the deletes of all layers, whether they were made here, mounted or seeded.
 A chore does that in the background, and a write that gets ahead of it waits. A fold makes the notes too, so no purge comes before them.
 
+The chore looks up only those deleted entries whose rows in the layers have a number, since the base keeps its keys until the fold. [The aftermath of a mount](aftermath-of-a-mount.md) says why.
+
 The notes are the store's own. They are in no change, layer or digest, and 0.6.0 does not read them. If that release runs on the store for a while, the position is merely older.
 
 ## Costs
@@ -28,4 +30,4 @@ The notes are the store's own. They are in no change, layer or digest, and 0.6.0
 - A key for each such number, for good.
 - After the upgrade each server reads its recycle bin once. An add that needs a number waits for that, and gets busy (51) if it takes over 10 s.
 - Numbers of entries that an earlier release has purged are not known.
-- A number that is set by hand on an entry which another server has already deleted can be missed until the next fold, if it arrives among over 10,000 changes.
+- A number that is set by hand on an entry which another server has already deleted can be missed until the next fold, if it arrives among over 10,000 changes. So can one that a deleted entry has only in its name, after a conflict took the value away.

@@ -10,6 +10,7 @@ import dev.ratchet.directory.published.PollHorizon;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.state.AttributeState;
+import dev.ratchet.state.Ber;
 import dev.ratchet.state.EntryState;
 import dev.ratchet.state.MemberLink;
 import dev.ratchet.state.Row;
@@ -108,7 +109,7 @@ final class FoldedEntry {
 
     Set<byte[]> stale = new TreeSet<>(Arrays::compareUnsigned);
     boolean plain =
-        stored.length > 0 && first.live() && !shrinks && onlyLinksHaveKeys(published, later);
+        stored.length > 0 && first.live() && !shrinks && onlyLinksHaveKeys(first, later);
     if (plain) {
       findEndedLinks(later, state, stale);
     } else if (stored.length > 0 || state.deletions().size() > 1) {
@@ -169,19 +170,32 @@ final class FoldedEntry {
   }
 
   /** As after password resets and group edits, which leave the other keys as they were. */
-  private static boolean onlyLinksHaveKeys(PublishedState published, List<EntryState> fragments) {
+  private boolean onlyLinksHaveKeys(Row first, List<EntryState> fragments) {
     Catalog catalog = published.catalog();
     for (EntryState fragment : fragments) {
       if (fragment.name() != null || fragment.carriesMark() || fragment.deleted()) {
         return false;
       }
       for (AttributeState attribute : fragment.attributes()) {
-        if (Postings.mayHaveKeys(catalog, catalog.schema().attr(attribute.name()).type())) {
+        AttributeType type = catalog.schema().attr(attribute.name()).type();
+        if (!catalog.indexes(type).isEmpty()
+            || (Postings.mayHaveKeys(catalog, type) && !removesNothing(attribute, first))) {
           return false;
         }
       }
     }
     return true;
+  }
+
+  /** Every reset removes a hash that few entries have. */
+  private static boolean removesNothing(AttributeState edit, Row first) {
+    byte[] ber = first.bytes();
+    for (int at = first.attributesOffset(); at < first.attributesEnd(); at = Ber.end(ber, at)) {
+      if (Ber.name(ber, at).equalsIgnoreCase(edit.name())) {
+        return false;
+      }
+    }
+    return edit.values().isEmpty() && !first.flawed();
   }
 
   private void findEndedLinks(List<EntryState> fragments, EntryState state, Set<byte[]> stale) {
