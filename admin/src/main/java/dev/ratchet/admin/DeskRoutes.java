@@ -35,11 +35,11 @@ record DeskRoutes(ServedDirectory served) {
   }
 
   private Object answer(AdminRequest request, AtomicBoolean acted) throws IOException {
-    return served.read(directory -> {
+    return served.read(request, (directory, trail) -> {
       String doubt = CARDS.contains(request.route()) ? served.doubt() : "";
       OperatorWrites writes = served.edit(request);
       DeskView view =
-          new DeskView(directory, writes.security(), writes.security().readAccess(writes.caller()));
+          new DeskView(directory, writes.security(), writes.security().readAccess(writes.caller()).leavingAllIn(trail));
       return switch (request.route()) {
         case "GET /api/desk/accounts" -> view.findAccounts(wanted(request));
         case "GET /api/desk/deleted" -> view.findDeleted(wanted(request));

@@ -1,5 +1,7 @@
 package dev.ratchet.admin;
 
+import org.jspecify.annotations.Nullable;
+import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.admin.api.HistoryPage;
 import dev.ratchet.admin.desk.DeskView;
 import dev.ratchet.admin.http.AdminRequest;
@@ -35,24 +37,37 @@ record HistoryRoutes(ServedDirectory served) {
   private static final long PROGRESS_NANOS = Duration.ofSeconds(2).toNanos();
 
   Object page(AdminRequest request) throws IOException {
-    return served.read(directory -> {
-      Query query = query(request, new EventText(directory));
-      if (request.ticket().isEmpty() || !served.access(request).isUnderRules()) {
-        return page(query, directory);
-      }
-      // An auditor is under the read rules. They cannot be held against an entry that is gone.
-      ReadAccess access = served.access(request);
-      DeskView view =
-          new DeskView(
-              directory, served.server().security().orElseThrow(HttpRefusal::notServing), access);
+    return served.read(request, (directory, trail) -> {
+      BiFunction<Long, ShownChange, ShownChange> asSeen = asSeen(request, directory);
       return page(
-          query,
+          query(request, new EventText(directory)),
           directory,
-          (id, change) ->
-              directory.get(id) instanceof Entry entry && access.entry(entry)
-                  ? view.seen(change, entry)
-                  : view.unseen(change));
+          (id, change) -> noted(asSeen.apply(id, change), directory.get(id), directory, trail));
     });
+  }
+
+  /** An auditor is under the read rules. They cannot be held against an entry that is gone. */
+  private BiFunction<Long, ShownChange, ShownChange> asSeen(AdminRequest request, Directory directory) {
+    if (request.ticket().isEmpty() || !served.access(request).isUnderRules()) {
+      return (_, change) -> change;
+    }
+    ReadAccess access = served.access(request);
+    DeskView view =
+        new DeskView(directory, served.server().security().orElseThrow(HttpRefusal::notServing), access);
+    return (id, change) ->
+        directory.get(id) instanceof Entry entry && access.entry(entry)
+            ? view.seen(change, entry)
+            : view.unseen(change);
+  }
+
+  private static ShownChange noted(
+      ShownChange change, @Nullable Entry entry, Directory directory, ReadTrail trail) {
+    trail.sends(entry);
+    change.attributes().stream()
+        .map(values -> directory.schema().attr(values.name()).type())
+        .filter(type -> !ReadAccess.secret(type))
+        .forEach(type -> trail.shows(entry, type));
+    return change;
   }
 
   HistoryPage page(Query query, Directory directory) throws IOException {

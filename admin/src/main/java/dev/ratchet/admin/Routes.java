@@ -181,16 +181,13 @@ final class Routes implements HttpPort.Handler {
       case "GET /api/events" -> replicas.events();
       case "GET /api/cluster" -> survey();
       case "GET /api/entry" ->
-          served.read(directory -> new Browser(directory).entry(request.text("dn")));
+          served.read(request, (directory, trail) -> new Browser(directory, trail).entry(request.text("dn")));
       case "GET /api/find" ->
-          served.read(
-              directory -> new Browser(directory).find(request.text("text"), request.page()));
+          served.read(request, (directory, trail) -> new Browser(directory, trail).find(request.text("text"), request.page()));
       case "GET /api/children" ->
-          served.read(
-              directory -> new Browser(directory).children(request.text("dn"), request.page()));
+          served.read(request, (directory, trail) -> new Browser(directory, trail).children(request.text("dn"), request.page()));
       case "GET /api/values" ->
-          served.read(directory ->
-              new Browser(directory)
+          served.read(request, (directory, trail) -> new Browser(directory, trail)
                   .values(request.text("dn"), request.text("attribute"), request.page()));
       case "GET /api/history" -> new HistoryRoutes(served).page(request);
       case "GET /api/conflicts" -> served.read(directory -> new ConflictList(directory).describe());

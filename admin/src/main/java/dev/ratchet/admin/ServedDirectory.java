@@ -1,5 +1,7 @@
 package dev.ratchet.admin;
 
+import dev.ratchet.security.access.ReadTrail;
+import com.unboundid.ldap.sdk.ResultCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.admin.api.ClusterAccess;
@@ -43,6 +45,27 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
       Object answer = read.from(directory);
       requireCommon(server.handle().orElseThrow(HttpRefusal::notServing), directory);
       return answer;
+    });
+  }
+
+  interface AuditedRead {
+    Object from(Directory directory, ReadTrail trail) throws IOException;
+  }
+
+  /** A {@link #read} that shows entries' values. */
+  Object read(AdminRequest request, AuditedRead read) throws IOException {
+    return read(directory -> {
+      Security security = server.security().orElseThrow(HttpRefusal::notServing);
+      ReadTrail trail = security.trail(sessions.reader(request), request.client().address());
+      try {
+        return read.from(directory, trail);
+      } finally {
+        String base = request.text("dn").isEmpty() ? directory.base().toString() : request.text("dn");
+        String mark = sessions.holdsSecret(request) ? ", with the cluster secret" : "";
+        if (trail.report("search", base, ResultCode.SUCCESS, request.path() + mark)) {
+          security.audit().awaitLines();
+        }
+      }
     });
   }
 

@@ -118,6 +118,7 @@ final class StandardClasses {
       ratchetReadOnlyServer R3.30 top STRUCTURAL cn,ratchetFollowerCertificate,ratchetSourceKey \
       member,description
       ratchetUniqueRule R3.20 top STRUCTURAL cn,ratchetAttribute description
+      ratchetAuditRule R3.40 top STRUCTURAL cn ratchetAttribute,ratchetScope,description
       ratchetReadRule R3.4 top STRUCTURAL cn ratchetAttribute,ratchetScope,ratchetAudience,member,\
       description
       """;

@@ -1,5 +1,6 @@
 package dev.ratchet.security;
 
+import dev.ratchet.security.access.ReadTrail;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.security.audit.AuditLog;
@@ -41,6 +42,20 @@ public final class Auditor {
     }
   }
 
+  /** Null if nothing is audited. */
+  ReadTrail.@Nullable Log ofReads(Caller actor, String client) {
+    return log == null
+        ? null
+        : (operation, base, code, detail, entries) ->
+            log.add(
+                new AuditLog.Event(
+                    clock.millis(), operation, client, actor.dn(), base, code, detail, proxyOf(actor), entries));
+  }
+
+  private static String proxyOf(Caller actor) {
+    return actor.proxy() instanceof Caller signedIn ? signedIn.dn() : "";
+  }
+
   /** To be called before an audited request's answer leaves, so that no crash loses its line. */
   public void awaitLines() {
     linesWritten().join();
@@ -75,10 +90,9 @@ public final class Auditor {
       ResultCode code,
       String detail) {
     if (log != null) {
-      String proxy = actor.proxy() instanceof Caller signedIn ? signedIn.dn() : "";
       log.add(
           new AuditLog.Event(
-              clock.millis(), operation, client, actor.dn(), target, code, detail, proxy));
+              clock.millis(), operation, client, actor.dn(), target, code, detail, proxyOf(actor), AuditLog.NO_READ));
     }
   }
 

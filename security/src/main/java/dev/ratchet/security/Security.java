@@ -1,5 +1,6 @@
 package dev.ratchet.security;
 
+import dev.ratchet.security.access.ReadTrail;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -230,7 +231,12 @@ public final class Security implements AutoCloseable {
     return new ReadAccess(caller, directory, configuration, callers);
   }
 
-  /** The same for a search or a compare, which also sees whom dynamic groups hold. */
+  /** For one request that reads. */
+  public ReadTrail trail(Caller caller, String client) {
+    return new ReadTrail(audit.ofReads(caller, client), configuration::auditRules);
+  }
+
+  /** The same as {@link #readAccess} for a search or a compare, which also sees whom dynamic groups hold. */
   public ReadAccess searchAccess(Caller caller) {
     return readAccess(caller).withMembersOf(dynamicGroups);
   }

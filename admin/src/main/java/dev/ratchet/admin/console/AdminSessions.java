@@ -245,6 +245,13 @@ public final class AdminSessions {
     };
   }
 
+  /** Whom to name as the reader. It gives no right. */
+  public Caller reader(AdminRequest request) {
+    return open.get(request.bearerToken()).orElse(null) instanceof Proof.Borrowed borrowed
+        ? Caller.named(borrowed.guarantee().voucher().dn())
+        : caller(request);
+  }
+
   private Optional<Proof> proofOf(String token) {
     Optional<Proof> proof = open.get(token).filter(this::holds);
     if (proof.isEmpty()) {

@@ -1,5 +1,7 @@
 package dev.ratchet.admin.console;
 
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.security.access.ReadTrail;
 import static com.unboundid.ldap.sdk.Filter.createEqualityFilter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -34,7 +36,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Entries as operators see them: in bounded pieces, and never with a password hash. */
-public record Browser(Directory directory) {
+public record Browser(Directory directory, ReadTrail trail) {
   private static final int PAGE = 200;
   private static final int MAX_EXAMINED = 200_000;
 
@@ -44,15 +46,16 @@ public record Browser(Directory directory) {
   /** The empty DN stands for the base. */
   public EntryView entry(String dn) {
     Entry entry = require(dn);
+    trail.sends(entry);
     List<AttributeView> attributes =
         attributesOf(entry)
-            .map(attr -> values(memberships(), entry, attr, 0))
+            .map(attr -> shown(entry, attr, 0))
             .filter(view -> view.count() > 0)
             .toList();
     return new EntryView(entry.dn().toString(), attributes, latestStamps(entry), children(dn, 0));
   }
 
-  private static List<StampView> latestStamps(Entry entry) {
+  private List<StampView> latestStamps(Entry entry) {
     List<Stamped> latest = new ArrayList<>();
     entry.stamps(each -> {
       int at = latest.size();
@@ -64,14 +67,18 @@ public record Browser(Directory directory) {
         latest.removeLast();
       }
     });
+    latest.stream()
+        .filter(each -> each.value() != null)
+        .forEach(each -> note(entry, directory.schema().attr(each.attribute()).type()));
     return latest.stream().map(Browser::stamp).toList();
   }
 
   public AttributeView values(String dn, String attribute, int page) {
     Entry entry = require(dn);
+    trail.sends(entry);
     return attributesOf(entry)
         .filter(attr -> attr.name().equals(attribute))
-        .map(attr -> values(memberships(), entry, attr, page))
+        .map(attr -> shown(entry, attr, page))
         .findFirst()
         .orElseThrow(() -> new HttpRefusal(404, dn + " has no " + attribute));
   }
@@ -109,7 +116,12 @@ public record Browser(Directory directory) {
     NameSearch names = new NameSearch(directory, text);
     List<Line> exact = new ArrayList<>();
     search(createEqualityFilter("uid", text), _ -> true, 0, exact);
-    return search(names.candidates(), entry -> names.matches(entry, _ -> true), page, exact);
+    return search(names.candidates(), entry -> names.matches(entry, type -> tests(type, entry)), page, exact);
+  }
+
+  private boolean tests(AttributeType type, Entry entry) {
+    trail.tests(type, entry, false);
+    return true;
   }
 
   /**
@@ -124,6 +136,7 @@ public record Browser(Directory directory) {
     }
     Memberships memberships = memberships();
     Filter filter = Filter.compile(asked, directory.schema());
+    trail.tests(filter, base, true);
     Cursor cursor =
         directory.search(
             base,
@@ -146,6 +159,8 @@ public record Browser(Directory directory) {
   }
 
   private Line line(Entry entry) {
+    trail.sends(entry);
+    trail.shows(entry, directory.schema().type("cn"));
     return new Line(
         entry.dn().toString(),
         entry.first(directory.schema().attr("cn")) instanceof byte[] name ? text(name) : "");
@@ -175,6 +190,17 @@ public record Browser(Directory directory) {
   private Stream<Attr> attributesOf(Entry entry) {
     return Stream.concat(
         entry.attributes().stream().map(a -> a.attr()), memberships().derived(entry).stream());
+  }
+
+  private AttributeView shown(Entry entry, Attr attr, int page) {
+    note(entry, attr.type());
+    return values(memberships(), entry, attr, page);
+  }
+
+  private void note(Entry entry, AttributeType type) {
+    if (!ReadAccess.secret(type)) {
+      trail.shows(entry, type);
+    }
   }
 
   /** One at a time, since a large group's members are listed whole to count them. */

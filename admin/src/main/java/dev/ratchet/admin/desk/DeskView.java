@@ -401,6 +401,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
   }
 
   Desk.Found found(Entry entry) {
+    access.trail().sends(entry);
     return new Desk.Found(
         Long.toString(entry.id()),
         entry.toString(),

@@ -23,12 +23,16 @@ public record SearchShape(String filter, List<String> lackedIndexes) {
   private static final int MAX_INDEXES = 8;
 
   static SearchShape of(Filter filter, PublishedState published) {
-    String text = spell(filter);
     return new SearchShape(
-        text.length() > MAX_CHARS ? text.substring(0, MAX_CHARS) + "..." : text,
+        textOf(filter),
         needed(filter, published) instanceof Set<String> all
             ? all.stream().limit(MAX_INDEXES).toList()
             : List.of());
+  }
+
+  public static String textOf(Filter filter) {
+    String text = spell(filter);
+    return text.length() > MAX_CHARS ? text.substring(0, MAX_CHARS) + "..." : text;
   }
 
   private static String spell(Filter filter) {

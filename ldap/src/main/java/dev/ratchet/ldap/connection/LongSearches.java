@@ -71,6 +71,7 @@ final class LongSearches {
   /** Takes a search that has just left the network thread. Any entries follow {@code mark}. */
   void add(Search search, int mark) {
     BerWriter out = connection.outbox().writer();
+    auditSoFar(search);
     if (search.neverEnds() && waiting.stream().filter(Search::neverEnds).count() == MAX_FEEDS) {
       end(search, ResultCode.ADMIN_LIMIT_EXCEEDED, "a connection can keep " + MAX_FEEDS + " feeds");
     } else if (search.waitsForDisk()) {
@@ -199,6 +200,7 @@ final class LongSearches {
       session.answer(search, reply, mark);
       return;
     }
+    auditSoFar(search);
     session.replies.sendInTurn(mark);
     if (search.metLargeRecord()) {
       startSlice(search);
@@ -208,11 +210,18 @@ final class LongSearches {
     }
   }
 
+  private void auditSoFar(Search search) {
+    if (search.auditSoFar()) {
+      connection.outbox().awaitAudit();
+    }
+  }
+
   void abandon(int id) {
     if (slicing != null && slicing.request.id == id) {
       slicing.abandon();
     }
-    waiting.removeIf(search -> search.request.id == id);
+    waiting.stream().filter(search -> search.request.id == id).forEach(Search::abandon);
+    waiting.removeIf(Search::isAbandoned);
   }
 
   /** Returns whether there was such a search. None may be on the pool. */
@@ -239,6 +248,7 @@ final class LongSearches {
 
   /** A slice that is on the pool still ends. */
   void dropWaiting() {
+    waiting.forEach(Search::abandon);
     waiting.clear();
   }
 
@@ -259,6 +269,6 @@ final class LongSearches {
       var _ = slice.whenComplete((_, _) -> search.releaseSlice());
       slicing = null;
     }
-    waiting.clear();
+    dropWaiting();
   }
 }

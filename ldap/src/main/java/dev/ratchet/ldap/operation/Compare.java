@@ -1,5 +1,7 @@
 package dev.ratchet.ldap.operation;
 
+import dev.ratchet.security.access.ReadTrail;
+import dev.ratchet.directory.search.SearchShape;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.BusyEntryException;
@@ -65,19 +67,31 @@ public final class Compare {
     if (run.serverEntries.get(dn) instanceof FilterTarget own) {
       return answer(attr, equal, present, own, _ -> true);
     }
-    ReadAccess access = run.security.searchAccess(caller);
-    return TargetEntry.read(
+    ReadTrail trail = run.security.trail(caller, session.clientAddress());
+    ReadAccess access = run.security.searchAccess(caller).leaving(trail);
+    LdapReply reply;
+    try {
+      reply = TargetEntry.read(
         run.directory,
         dn,
         request,
         access,
-        entry ->
-            answer(
+        entry -> {
+            trail.tests(equal, entry, false);
+            return answer(
                 attr,
                 equal,
                 present,
                 access.asSeen(entry),
-                type -> access.entry(entry) && access.attribute(entry, type)));
+                type -> access.entry(entry) && access.attribute(entry, type));
+        });
+    } catch (LDAPException refusal) {
+      reply = LdapReply.of(refusal);
+    }
+    if (trail.report("compare", name, reply.code, SearchShape.textOf(equal))) {
+      request.audited = true;
+    }
+    return reply;
   }
 
   private static LdapReply answer(

@@ -63,6 +63,7 @@ public final class Search {
   private final ServingRun run;
   private final Caller caller;
   private final ReadAccess access;
+  private final SearchAudit audit;
   private final Query query;
   private final Continuation continuation;
   private final @Nullable Dereference dereference;
@@ -103,6 +104,8 @@ public final class Search {
             ? run.security.readAccess(caller)
             : run.security.searchAccess(caller);
     this.query = Query.read(request.body());
+    this.audit = new SearchAudit(run.security.trail(caller, session.clientAddress()), request, query);
+    access.leaving(audit.trail);
     this.continuation = Continuation.of(request, query, caller);
     this.dereference =
         request.control(RequestControl.DEREFERENCE) instanceof LdapRequest.Given control
@@ -114,6 +117,9 @@ public final class Search {
             : null;
     matches = continuation.resume(session, access);
     this.laterPage = matches != null;
+    if (matches != null) {
+      audit.continues(matches);
+    }
   }
 
   /** Returns the result, or null if the search has to go on in slices. */
@@ -142,6 +148,7 @@ public final class Search {
       matches = null;
       writer = null;
       sentOnPage = 0;
+      audit.trail.startOver();
       beginning = limit == ReadLimit.MEMORY_ONLY ? ReadLimit.SMALL_RECORDS : ReadLimit.NONE;
       return null;
     }
@@ -238,6 +245,7 @@ public final class Search {
 
   /** Adds the response controls, and keeps the search for its next page. On the network thread. */
   public LdapReply conclude(LdapReply reply) {
+    audit.ends(reply.code);
     if (matches != null) {
       describe(matches.cursor(), matches.sent);
     }
@@ -246,6 +254,16 @@ public final class Search {
     }
     continuation.suspend(session.pagedSearches(), matches, pageIsFull, reply);
     return PolicyControl.addToRefusal(reply, request, caller);
+  }
+
+  /** Before entries leave that no result follows yet. Returns whether they must wait for a line. */
+  public boolean auditSoFar() {
+    if (feed != null && feed.isPersisting()) {
+      audit.ends(ResultCode.SUCCESS);
+    } else if (sentOnPage > 0 || feed != null) {
+      audit.goesOn();
+    }
+    return request.audited;
   }
 
   private void describe(Cursor cursor, long found) {
@@ -271,8 +289,10 @@ public final class Search {
     return all;
   }
 
+  /** It gets no result. */
   public void abandon() {
     abandoned = true;
+    audit.ends(ResultCode.CANCELED);
   }
 
   public boolean isAbandoned() {
@@ -353,7 +373,7 @@ public final class Search {
       var filter = readFilter(schema);
       run.memory.reserve(compiledBytes);
       sliceBytes += compiledBytes;
-      feed = opening.open(asked, filter, access);
+      feed = opening.open(asked, filter, access, audit);
     }
     LdapReply reply = feed.advance(out, deadline);
     nextIsLarge = out.size() > BerWriter.CHUNK_BYTES + ClientMemory.SMALL_BYTES;
@@ -398,6 +418,7 @@ public final class Search {
       return null;
     }
     ServerSideSort sorter = sorter(schema);
+    audit.asks(filter, base, sorter);
     Matches found =
         new Matches(
             run.directory,
@@ -477,6 +498,7 @@ public final class Search {
         run.directory.noteFound(entry);
       }
       sentOnPage++;
+      audit.trail.sends(entry);
     }
     return LdapReply.success();
   }

@@ -38,12 +38,14 @@ final class TargetEntry {
     Filter assertion =
         given == null ? Filter.Constant.TRUE : Filter.compile(given, directory.schema());
     Function<Entry, Optional<T>> ifAsserted =
-        entry ->
-            assertion.matches(
+        entry -> {
+          access.trail().tests(assertion, entry, false);
+          return assertion.matches(
                     access.asSeen(entry),
                     type -> access.entry(entry) && access.attribute(entry, type))
                 ? Optional.of(work.apply(entry))
                 : Optional.empty();
+        };
     while (true) {
       if (access.start(dn).atOneMoment(ifAsserted) instanceof Optional<T> result) {
         return result.orElseThrow(

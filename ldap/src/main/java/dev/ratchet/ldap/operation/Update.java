@@ -1,5 +1,9 @@
 package dev.ratchet.ldap.operation;
 
+import dev.ratchet.schema.Filter;
+import dev.ratchet.security.access.ReadTrail;
+import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.directory.search.SearchShape;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -115,6 +119,9 @@ public final class Update {
         request.audited = true;
         return answer(run.security.writes().refuseMalformed(caller, operation, target, malformed));
       }
+      if (options.assertion() != null) {
+        auditTest(Filter.compile(options.assertion(), run.directory.schema()), write);
+      }
       Supplier<CompletableFuture<Supplier<LdapReply>>> submit =
           () -> next.apply(write, options.forRequester(requester)).thenCompose(this::replyTo);
       return request.size() > MAX_QUICK_BYTES
@@ -123,6 +130,14 @@ public final class Update {
     } catch (LDAPException refusal) {
       return answer(WriteResult.refused(refusal, 0));
     }
+  }
+
+  /** The entry is not read yet, so it counts as lying in every scope. */
+  private void auditTest(Filter assertion, ParsedWrite write) {
+    ReadTrail trail = run.security.trail(caller, caller.client());
+    trail.tests(assertion, null, false);
+    String how = "assertion " + SearchShape.textOf(assertion);
+    var _ = trail.report("compare", write.dn().toString(), ResultCode.SUCCESS, how);
   }
 
   /** The reply reads entries, which the thread that ends a write must not. */
@@ -180,7 +195,10 @@ public final class Update {
       @Nullable Entry entry) {
     if (selection != null && entry != null) {
       BerWriter out = new BerWriter(1 << 10);
-      new EntryWriter(selection, false, run.security.readAccess(caller)).write(entry, out);
+      ReadTrail trail = run.security.trail(caller, caller.client());
+      new EntryWriter(selection, false, run.security.readAccess(caller).leaving(trail)).write(entry, out);
+      trail.sends(entry);
+      var _ = trail.report("search", entry.dn().toString(), reply.code, "read control");
       reply.withControl(control.oid, out.toArray());
     }
   }

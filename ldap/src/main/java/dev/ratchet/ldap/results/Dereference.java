@@ -93,6 +93,7 @@ public final class Dereference {
     for (Attr attr : wanted.keySet()) {
       if (access.attribute(entry, attr.type())
           && access.asSeen(entry, attr) instanceof Attribute seen) {
+        access.trail().shows(entry, attr.type());
         names.put(attr, seen.values());
       }
     }

@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.results;
 
+import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.ldap.wire.BerWriter;
@@ -37,10 +38,12 @@ public record EntryWriter(
   }
 
   void writeAttributes(Entry entry, BerWriter out) {
+    ReadTrail trail = access.trail();
     List<Attr> storedViews = new ArrayList<>(0);
     entry.anyAttribute(
         attr -> shows(entry, attr),
         (attr, ber, offset, length) -> {
+          trail.shows(entry, attr.type());
           if (attr.view() != null) {
             storedViews.add(attr);
           } else if (attr.type().syntax().binary()
@@ -59,11 +62,15 @@ public record EntryWriter(
       Attribute attribute =
           shows(entry, derived.get(i)) ? access.asSeen(entry, derived.get(i)) : null;
       if (attribute != null) {
+        trail.shows(entry, attribute.attr().type());
         write(attribute, out);
       }
     }
     if (!storedViews.isEmpty() || !selection.views().isEmpty()) {
-      views(entry, storedViews).forEach(view -> writeEncoded(entry, view, out));
+      for (Attribute view : views(entry, storedViews)) {
+        trail.shows(entry, view.attr().type());
+        writeEncoded(entry, view, out);
+      }
     }
     if (!selection.ranges().isEmpty()) {
       selection.ranges().forEach((attr, ranges) -> writeRanges(entry, attr, ranges, out));
@@ -94,6 +101,7 @@ public record EntryWriter(
   private void writeRanges(Entry entry, Attr attr, List<ValueRange> ranges, BerWriter out) {
     if (access.attribute(entry, attr.type())
         && access.asSeen(entry, attr) instanceof Attribute whole) {
+      access.trail().shows(entry, attr.type());
       marks.cut(entry.id(), whole, ranges, entry.schema()).forEach(part -> write(part, out));
     }
   }
@@ -118,6 +126,8 @@ public record EntryWriter(
         shown.add(attribute);
       }
     }
+    shown.forEach(attribute -> access.trail().shows(entry, attribute.attr().type()));
+    access.trail().sends(entry);
     return shown;
   }
 

@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.results;
 
+import dev.ratchet.security.access.ReadTrail;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
@@ -28,6 +29,9 @@ public final class Matches {
   /** What its filter takes. */
   public long filterBytes;
 
+  /** That of the first page. */
+  public final ReadTrail trail;
+
   private final Cursor cursor;
   private final Filter filter;
   private final long begunAtUsn;
@@ -43,6 +47,7 @@ public final class Matches {
       @Nullable ServerSideSort sorter,
       boolean wantsFirstFew) {
     this.access = access;
+    this.trail = access.trail();
     this.filter = filter;
     this.begunAtUsn = directory.appliedUsn();
     this.cursor =
@@ -110,6 +115,10 @@ public final class Matches {
   /** Makes the entry that {@link #next} just returned the next one again. */
   public void putBack(Entry entry) {
     putBack = entry.id();
+  }
+
+  public Filter filter() {
+    return filter;
   }
 
   public Cursor cursor() {

@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.results;
 
+import dev.ratchet.schema.AttributeType;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -100,6 +101,10 @@ public final class ServerSideSort {
           ResultCode.INAPPROPRIATE_MATCHING, "there is no such ordering rule for " + attr);
     }
     return new Key(attr, rule, reverse);
+  }
+
+  public List<AttributeType> types() {
+    return keys.stream().map(key -> key.attr.type()).toList();
   }
 
   void add(Entry entry, ReadAccess access) throws LDAPException {

@@ -1,5 +1,6 @@
 package dev.ratchet.security.access;
 
+import dev.ratchet.security.policy.AuditRule;
 import static dev.ratchet.write.request.Refusal.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -83,16 +84,15 @@ public final class ConfigurationCheck {
 
   /** Whether it makes a rule that a server of release 0.7.0 would store, and not obey. */
   public static boolean needsSixthFormat(ParsedWrite update) {
-    for (Mod mod : update.mods()) {
-      if (mod.kind() != Mod.Kind.DELETE
-          && mod.attr().key().equals("ratchetrole")
-          && mod.values().stream()
-              .map(Role::named)
-              .anyMatch(it -> it != null && it.isOfCluster())) {
-        return true;
-      }
-    }
-    return false;
+    return update.mods().stream()
+        .filter(mod -> mod.kind() != Mod.Kind.DELETE)
+        .anyMatch(mod ->
+            switch (mod.attr().key()) {
+              case "ratchetrole" ->
+                  mod.values().stream().map(Role::named).anyMatch(it -> it != null && it.isOfCluster());
+              case "objectclass" -> mod.values().stream().anyMatch(AuditRule::isClass);
+              default -> false;
+            });
   }
 
   /** Attributes narrow only an editor, and members narrow every role but that of the owners. */
@@ -155,7 +155,7 @@ public final class ConfigurationCheck {
       if (!kept) {
         throw Refusal.of(
             ResultCode.UNWILLING_TO_PERFORM,
-            "a read rule names " + type + ", so it must keep its OID and all its names");
+            "a rule names " + type + ", so it must keep its OID and all its names");
       }
     }
   }
@@ -261,7 +261,7 @@ public final class ConfigurationCheck {
       case "ratchetattribute" -> {
         AttributeType type = ReadRule.type(value, directory.schema());
         require(type.known(), "the schema has no attribute " + text);
-        require(!ReadAccess.secret(type), text + " is a secret, which only a role can open");
+        require(!ReadAccess.secret(type), text + " is a secret, which only a role can open, and whose reads are always audited");
       }
       case "ratchetaudience" ->
           require(
@@ -274,6 +274,9 @@ public final class ConfigurationCheck {
         require(
             !CertificateRule.isClass(value) || !dn.isWithin(directory.base()),
             "a certificate rule belongs under cn=config");
+        require(
+            !AuditRule.isClass(value) || !dn.isWithin(directory.base()),
+            "an audit rule belongs under cn=config");
       }
       case "ratchetcertificatefield" ->
           require(

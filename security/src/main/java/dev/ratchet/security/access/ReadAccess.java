@@ -39,6 +39,8 @@ public final class ReadAccess implements Reader {
   private volatile @Nullable Rights rights;
   private @Nullable Memberships memberships;
   private volatile @Nullable HiddenChains chains;
+  private ReadTrail trail = ReadTrail.NONE;
+  private boolean showsWhatItAsks;
   private volatile boolean keepsCopy;
   private volatile boolean checksPasswords;
 
@@ -54,6 +56,25 @@ public final class ReadAccess implements Reader {
   public ReadAccess withMembersOf(DynamicGroups groups) {
     memberships = new Memberships(groups, this);
     return this;
+  }
+
+  /** Before any other use: what is read for the caller is audited. */
+  public ReadAccess leaving(ReadTrail given) {
+    trail = given;
+    return this;
+  }
+
+  /**
+   * The same for a page that tells of an attribute in its own words, and never shows a secret. Each
+   * attribute that passes {@link #attribute} counts as shown.
+   */
+  public ReadAccess leavingAllIn(ReadTrail given) {
+    showsWhatItAsks = true;
+    return leaving(given);
+  }
+
+  public ReadTrail trail() {
+    return trail;
   }
 
   /** A feed sends no entry when a bar ends by itself, so such a bar withholds no secret from it. */
@@ -81,6 +102,7 @@ public final class ReadAccess implements Reader {
     Rights now = callers.rights(caller);
     rights = now;
     chains = null;
+    trail.renew();
     now.standing().requireGood();
   }
 
@@ -121,6 +143,14 @@ public final class ReadAccess implements Reader {
   /** For an entry that passed {@link #entry}. It governs filters, compares and sorting too. */
   @Override
   public boolean attribute(Entry entry, AttributeType type) {
+    boolean readable = mayRead(entry, type);
+    if (showsWhatItAsks && readable && !secret(type)) {
+      trail.shows(entry, type);
+    }
+    return readable;
+  }
+
+  private boolean mayRead(Entry entry, AttributeType type) {
     Rights now = rights();
     if (type.equals(Types.MEMBER_END)
         && !(now.reads(entry, Types.MEMBER) && now.reads(entry, Types.UNIQUE_MEMBER))) {

@@ -1,5 +1,6 @@
 package dev.ratchet.security.access;
 
+import dev.ratchet.security.policy.AuditRule;
 import static dev.ratchet.write.request.Refusal.denied;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -185,6 +186,9 @@ public final class WriteAccess implements WriteGuard {
   public void allowSchema(Schema next) throws Refusal {
     ConfigurationCheck.checkNamesKept(
         reading.rights().readRules().attributes(), directory.schema(), next);
+    for (AuditRule rule : configuration.auditRules()) {
+      ConfigurationCheck.checkNamesKept(rule.attributes(), directory.schema(), next);
+    }
   }
 
   /** What the update does to the entry's values. A rename adds and removes those of its name. */

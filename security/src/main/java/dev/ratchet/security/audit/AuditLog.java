@@ -15,7 +15,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One JSON line for each sign-in and write. Events are queued, and an answer waits until the queue
+ * One JSON line for each sign-in, write and audited read. Events are queued, and an answer waits until the queue
  * is with the kernel, so one write serves many answers. A frozen disk holds up only the log's own
  * threads, or one caller of {@link #writeHere}. Events carry attribute names and never values, so
  * no secret can reach the file.
@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * refusals pushes it out.
  */
 public final class AuditLog implements AutoCloseable {
+  public static final long NO_READ = -1;
+
   private static final System.Logger LOG = System.getLogger(AuditLog.class.getName());
   private static final CompletableFuture<Void> NO_WAIT = CompletableFuture.completedFuture(null);
   private static final String LASTING_SUFFIX = ".writes";
@@ -50,6 +52,7 @@ public final class AuditLog implements AutoCloseable {
    *
    * @param detail the attributes that a write named, or why a sign-in failed
    * @param proxy who acted for the actor, or empty
+   * @param entries how many a read has returned, or {@link #NO_READ}
    */
   public record Event(
       long timeMillis,
@@ -59,7 +62,8 @@ public final class AuditLog implements AutoCloseable {
       String target,
       ResultCode result,
       String detail,
-      String proxy) {
+      String proxy,
+      long entries) {
     public Event(
         long timeMillis,
         String operation,
@@ -68,7 +72,7 @@ public final class AuditLog implements AutoCloseable {
         String target,
         ResultCode result,
         String detail) {
-      this(timeMillis, operation, client, actor, target, result, detail, "");
+      this(timeMillis, operation, client, actor, target, result, detail, "", NO_READ);
     }
 
     /** Padding must not push a grant out of the line of a write that may have been made. */
@@ -76,12 +80,12 @@ public final class AuditLog implements AutoCloseable {
       return mayBeDone() ? detail : clip(detail);
     }
 
-    private boolean isSignIn() {
-      return operation.equals("bind") || operation.equals("secret");
+    private boolean changesNothing() {
+      return entries != NO_READ || operation.equals("bind") || operation.equals("secret");
     }
 
     private boolean isLasting() {
-      return !isSignIn() && mayBeDone();
+      return !changesNothing() && mayBeDone();
     }
 
     private boolean mayBeDone() {
@@ -153,8 +157,8 @@ public final class AuditLog implements AutoCloseable {
 
   public void add(Event event) {
     Line line = new Line(event);
-    if (event.isSignIn()) {
-      // Sign-ins come on many threads, which so share the work. Writes come on the replica's.
+    if (event.changesNothing()) {
+      // These come on many threads, which so share the work. Writes come on the replica's.
       var _ = line.text();
     }
     synchronized (this) {

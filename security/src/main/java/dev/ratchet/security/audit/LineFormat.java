@@ -28,6 +28,7 @@ final class LineFormat {
   private static final SerializedString PROXY = new SerializedString("proxy");
   private static final SerializedString TARGET = new SerializedString("target");
   private static final SerializedString RESULT = new SerializedString("result");
+  private static final SerializedString ENTRIES = new SerializedString("entries");
   private static final SerializedString DETAIL = new SerializedString("detail");
 
   private final ByteArrayOutputStream line = new ByteArrayOutputStream(256);
@@ -57,6 +58,9 @@ final class LineFormat {
     json.writeName(TARGET).writeString(clip(event.target()));
     json.writeName(RESULT).writeNumber(event.result().intValue());
     json.writeName(DETAIL).writeString(event.shownDetail());
+    if (event.entries() != AuditLog.NO_READ) {
+      json.writeName(ENTRIES).writeNumber(event.entries());
+    }
     json.writeEndObject().writeRaw('\n').flush();
     byte[] text = line.toByteArray();
     line.reset();

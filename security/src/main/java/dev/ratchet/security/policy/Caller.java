@@ -74,6 +74,11 @@ public final class Caller {
     this.judgement = new Judgement(standing, 0, 0);
   }
 
+  /** Only a name for the audit log, with the rights of an anonymous caller. */
+  public static Caller named(String dn) {
+    return new Caller(EntryId.NONE, dn, "", false, List.of(), 0, BarMark.NONE, Standing.GOOD);
+  }
+
   /** A copy of another server's caller, whose standing is judged anew here. */
   public static Caller read(ByteReader in) {
     Caller caller =

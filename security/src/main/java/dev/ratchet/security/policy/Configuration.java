@@ -161,6 +161,10 @@ public final class Configuration {
     return current().entries.revocations;
   }
 
+  public List<AuditRule> auditRules() {
+    return current().entries.auditRules;
+  }
+
   public ReadRules readRules() {
     return current().entries.readRules;
   }

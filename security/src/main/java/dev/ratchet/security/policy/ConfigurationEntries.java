@@ -27,6 +27,7 @@ final class ConfigurationEntries {
       new Filter.Or(
           Stream.of(
                   ReadRule.CLASS,
+                  AuditRule.CLASS,
                   "ratchetAccessRule",
                   "ratchetPolicy",
                   "ratchetUniqueRule",
@@ -42,6 +43,7 @@ final class ConfigurationEntries {
   final Policies policies;
   final Revocations revocations;
   final Set<AttributeType> unique = new HashSet<>();
+  final List<AuditRule> auditRules = new ArrayList<>();
   final List<CertificateRule> certificateRules = new ArrayList<>();
 
   /** The IDs of the read rules that may have members. */
@@ -79,6 +81,10 @@ final class ConfigurationEntries {
         entry
             .values(RuleLimit.ATTRIBUTES.attr())
             .forEach(name -> unique.add(ReadRule.type(name, directory.schema())));
+      }
+      if (AuditRule.read(entry, directory.schema()) instanceof AuditRule rule) {
+        auditRules.add(rule);
+        watch(rule.scopes(), directory);
       }
       if (ReadRule.read(entry, directory) instanceof ReadRule rule) {
         onReading.add(rule);

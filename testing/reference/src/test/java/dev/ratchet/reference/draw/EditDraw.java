@@ -72,7 +72,7 @@ final class EditDraw {
       case DYNAMIC_GROUP -> List.of(Attribute.URL);
       case ACCESS_RULE, READ_RULE -> List.of(MEMBER, MEMBER_END);
       case POLICY -> List.of(MEMBER, MEMBER_END, Attribute.MAX_IDLE);
-      case UNIQUE_RULE, CROWD -> List.of();
+      case UNIQUE_RULE, AUDIT_RULE, CROWD -> List.of();
     };
   }
 

@@ -39,6 +39,7 @@ enum Theme {
   READ_RULES(
       "modify modify rename",
       "member manager description",
+      "w SCOPE +ratchetAttribute=description",
       "h MEMBER SCOPE",
       "h MEMBER SCOPE +ratchetAttribute=description",
       "h MEMBER SCOPE +ratchetAttribute=manager"),

@@ -24,6 +24,7 @@ public final class Handles {
     UNIQUE_RULE('q', "ratchetUniqueRule"),
     ACCESS_RULE('r', "ratchetAccessRule"),
     READ_RULE('h', "ratchetReadRule"),
+    AUDIT_RULE('w', "ratchetAuditRule"),
     POLICY('y', "ratchetPolicy");
 
     public final char letter;

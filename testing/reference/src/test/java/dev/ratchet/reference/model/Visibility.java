@@ -88,7 +88,7 @@ final class Visibility {
   }
 
   /** A lost entry lies in every scope. A scope that is deleted goes on hiding its name. */
-  private Truth covers(String rule, String entry) {
+  Truth covers(String rule, String entry) {
     List<String> scopes = view.sureValues(rule, Attribute.SCOPE);
     if (scopes.isEmpty()) {
       return Truth.MAYBE;

@@ -1,5 +1,6 @@
 package dev.ratchet.reference.route;
 
+import java.io.IOException;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPResult;
@@ -27,7 +28,8 @@ public final class Readers implements Route {
   private final Map<String, Feeds> feeds = new HashMap<>();
 
   @Override
-  public void check(Sight sight, Dice dice) throws LDAPException {
+  public void check(Sight sight, Dice dice) throws LDAPException, IOException {
+    Audits.check(sight);
     View view = sight.view();
     List<String> people =
         view.all(Kind.PERSON).stream()

@@ -87,12 +87,16 @@ public final class Server implements AutoCloseable {
     core.feed(writer);
     security =
         new Security(
-            directory, writer, core, SiteHelp.NONE, null, Route.newPool(), new NoRepeats());
+            directory, writer, core, SiteHelp.NONE, auditLog(), Route.newPool(), new NoRepeats());
     expiry = new MemberExpiry(directory, writer, core, PATIENCE_MILLIS);
     byte[] password = Founding.ADMIN_PASSWORD.getBytes(UTF_8);
     administrator =
         security.bind("cn=admin," + Tree.BASE_DN, password, "127.0.0.1").join().caller();
     ldap.open(directory, security, core);
+  }
+
+  public Path auditLog() {
+    return Path.of(store + ".audit");
   }
 
   public Directory directory() {

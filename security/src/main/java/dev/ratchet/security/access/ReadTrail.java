@@ -1,0 +1,164 @@
+package dev.ratchet.security.access;
+
+import java.util.ArrayList;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.security.policy.AuditRule;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import com.unboundid.ldap.sdk.ResultCode;
+import java.util.function.Supplier;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.schema.Filter;
+
+/**
+ * What one request has learned that is audited. Every way of reading tells it what it shows and
+ * what it tests, and it alone decides whether that needs a line. It takes note on one thread at a
+ * time, while another may report.
+ */
+public final class ReadTrail {
+  /** For reads that the server makes for its own ends. */
+  static final ReadTrail NONE = new ReadTrail(null, List::of);
+
+  /** Where a line goes. */
+  public interface Log {
+    void add(String operation, String base, ResultCode result, String detail, long entries);
+  }
+
+  private final @Nullable Log log;
+  private final Supplier<List<AuditRule>> current;
+  private List<AuditRule> rules;
+  private final List<AttributeType> tested = new ArrayList<>(0);
+  private final List<AttributeType> shown = new ArrayList<>(0);
+  private boolean inScope;
+  private long entries;
+
+  /** Whether it has learned something that no line has. */
+  private volatile boolean owesLine;
+
+  public ReadTrail(@Nullable Log log, Supplier<List<AuditRule>> current) {
+    this.log = log;
+    this.current = current;
+    rules = current.get();
+  }
+
+  /** Takes up any change of the rules. */
+  void renew() {
+    if (log != null) {
+      rules = current.get();
+    }
+  }
+
+  /** The answer has this attribute of the entry, which is null if it no longer exists. */
+  public void shows(@Nullable Entry entry, AttributeType type) {
+    if (log != null && (ReadAccess.secret(type) || isRuled(type, entry, false))) {
+      note(type, shown);
+    }
+  }
+
+  /**
+   * The answer rests on this attribute of the base, or of the entries {@code below} it too. That
+   * nothing matches tells something as well, so what is found makes no difference.
+   */
+  public void tests(AttributeType type, @Nullable Entry base, boolean below) {
+    if (log != null && (ReadAccess.declaredSecret(type) || isRuled(type, base, below))) {
+      note(type, tested);
+    }
+  }
+
+  /** The same for each of a filter's terms. */
+  public void tests(Filter filter, @Nullable Entry base, boolean below) {
+    switch (filter) {
+      case Filter.Leaf leaf -> tests(leaf.attr().type(), base, below);
+      case Filter.Not not -> tests(not.term(), base, below);
+      case Filter.And and -> and.terms().forEach(term -> tests(term, base, below));
+      case Filter.Or or -> or.terms().forEach(term -> tests(term, base, below));
+      case Filter.Constant _ -> {}
+    }
+  }
+
+  /** The answer has this entry, if only by name. */
+  public void sends(@Nullable Entry entry) {
+    if (log != null) {
+      entries++;
+      for (int i = 0; i < rules.size() && !inScope; i++) {
+        inScope = rules.get(i).isOfWholeEntries() && rules.get(i).covers(entry);
+      }
+      if (inScope || !tested.isEmpty()) {
+        owesLine = true;
+      }
+    }
+  }
+
+  /** The request begins again, and none of its entries has left. */
+  public void startOver() {
+    entries = 0;
+  }
+
+  /** It is a later page of the search that the other trail began. */
+  public synchronized void continues(ReadTrail first) {
+    tested.addAll(first.tested);
+  }
+
+  public boolean owesLine() {
+    return owesLine;
+  }
+
+  /**
+   * Adds the line that is owed, if any, and begins the count anew. The caller holds its answer back
+   * until the log has the line.
+   *
+   * @param how the filter's shape, or else the way of reading; never a value
+   */
+  public synchronized boolean report(String operation, String base, ResultCode result, String how) {
+    if (!owesLine || log == null) {
+      return false;
+    }
+    log.add(operation, base, result, detail(how), entries);
+    owesLine = false;
+    inScope = false;
+    entries = 0;
+    shown.clear();
+    return true;
+  }
+
+  /** For entries that leave before their search has ended, so that a crash leaves a trace. */
+  public synchronized void reportBeginning(String base, String how) {
+    if (log != null) {
+      log.add("search-begun", base, ResultCode.SUCCESS, detail(how), entries);
+    }
+  }
+
+  private String detail(String how) {
+    StringBuilder text = new StringBuilder(how);
+    list("; tests ", tested, text);
+    list("; returns ", shown, text);
+    return text.toString();
+  }
+
+  private static void list(String verb, List<AttributeType> types, StringBuilder text) {
+    for (int i = 0; i < types.size(); i++) {
+      text.append(i == 0 ? verb : ", ").append(types.get(i).name());
+    }
+  }
+
+  private boolean isRuled(AttributeType type, @Nullable Entry entry, boolean below) {
+    for (int i = 0; i < rules.size(); i++) {
+      AuditRule rule = rules.get(i);
+      // A rule on whole entries would otherwise cover every search from the top.
+      if (rule.isOfWholeEntries()
+          ? type.known() && rule.covers(entry)
+          : rule.names(type)
+              && (rule.covers(entry) || (below && entry != null && rule.liesBelow(entry)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private synchronized void note(AttributeType type, List<AttributeType> types) {
+    if (!types.contains(type)) {
+      types.add(type);
+    }
+    owesLine = true;
+  }
+}
