@@ -194,6 +194,14 @@ groups:
         annotations:
           summary: "A command has used the cluster secret on {{ $labels.instance }}."
           action: Find its line in the audit log. Outside an emergency, run commands with --as.
+      - alert: RatchetBackupOld
+        # By the server's own clock. With no backup on record, the time is 0.
+        expr: min(ratchet_clock_seconds - ratchet_last_backup_timestamp_seconds) > 26 * 3600
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: No good backup has been made for over a day.
+          action: Run `ratchet backup`, and find out why its timer did not.
       - alert: RatchetConflicts
         expr: max(ratchet_conflicts) > 0
         for: 5m

@@ -243,3 +243,16 @@ tests:
       - expr: *firing
         eval_time: 5m
         exp_samples: []
+  - name: the last backup grows older than a day
+    interval: 1m
+    input_series:
+      - { series: 'ratchet_clock_seconds{job="ratchet", instance="a1"}', values: 0+60x200 }
+      - { series: 'ratchet_last_backup_timestamp_seconds{job="ratchet", instance="a1"}', values: -90000+0x200 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 30m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 90m
+        exp_samples:
+          - { labels: '{alertname="RatchetBackupOld", severity="warning"}', value: 1 }

@@ -35,44 +35,51 @@ record DeskRoutes(ServedDirectory served) {
   }
 
   private Object answer(AdminRequest request, AtomicBoolean acted) throws IOException {
-    return served.read(request, (directory, trail) -> {
-      String doubt = CARDS.contains(request.route()) ? served.doubt() : "";
-      OperatorWrites writes = served.edit(request);
-      DeskView view =
-          new DeskView(directory, writes.security(), writes.security().readAccess(writes.caller()).leavingAllIn(trail));
-      return switch (request.route()) {
-        case "GET /api/desk/accounts" -> view.findAccounts(wanted(request));
-        case "GET /api/desk/deleted" -> view.findDeleted(wanted(request));
-        case "GET /api/desk/groups" -> view.findGroups(wanted(request));
-        case "GET /api/desk/person" -> view.person(request.text("id"), doubt);
-        case "GET /api/desk/candidates" -> view.findCandidates(wanted(request));
-        case "GET /api/desk/own-groups" -> new GroupView(view).findEditable(request.text("text"));
-        case "GET /api/desk/group" -> new GroupView(view).group(request.text("id"), doubt);
-        case "GET /api/desk/history" -> {
-          Entry account = view.account(request.text("id"));
-          HistoryPage page =
-              new HistoryRoutes(served)
-                  .page(
-                      new Query(account.id(), null, 0, Long.MAX_VALUE, request.text("after")),
-                      directory);
-          yield new HistoryPage(
-              page.changes().stream().map(change -> view.seen(change, account)).toList(),
-              page.gaps(),
-              page.next());
-        }
-        case "POST /api/desk/action" -> {
-          Desk.Done done = new DeskActions(view, writes).take(request.body(Desk.Action.class));
-          acted.set(true);
-          yield done;
-        }
-        case "POST /api/desk/removal" -> {
-          Desk.Done done = new DeskActions(view, writes).remove(request.body(Desk.Removal.class));
-          acted.set(true);
-          yield done;
-        }
-        default -> throw new HttpRefusal(404, "there is no " + request.route());
-      };
-    });
+    return served.read(
+        request,
+        (directory, trail) -> {
+          String doubt = CARDS.contains(request.route()) ? served.doubt() : "";
+          OperatorWrites writes = served.edit(request);
+          DeskView view =
+              new DeskView(
+                  directory,
+                  writes.security(),
+                  writes.security().readAccess(writes.caller()).leavingAllIn(trail));
+          return switch (request.route()) {
+            case "GET /api/desk/accounts" -> view.findAccounts(wanted(request));
+            case "GET /api/desk/deleted" -> view.findDeleted(wanted(request));
+            case "GET /api/desk/groups" -> view.findGroups(wanted(request));
+            case "GET /api/desk/person" -> view.person(request.text("id"), doubt);
+            case "GET /api/desk/candidates" -> view.findCandidates(wanted(request));
+            case "GET /api/desk/own-groups" ->
+                new GroupView(view).findEditable(request.text("text"));
+            case "GET /api/desk/group" -> new GroupView(view).group(request.text("id"), doubt);
+            case "GET /api/desk/history" -> {
+              Entry account = view.account(request.text("id"));
+              HistoryPage page =
+                  new HistoryRoutes(served)
+                      .page(
+                          new Query(account.id(), null, 0, Long.MAX_VALUE, request.text("after")),
+                          directory);
+              yield new HistoryPage(
+                  page.changes().stream().map(change -> view.seen(change, account)).toList(),
+                  page.gaps(),
+                  page.next());
+            }
+            case "POST /api/desk/action" -> {
+              Desk.Done done = new DeskActions(view, writes).take(request.body(Desk.Action.class));
+              acted.set(true);
+              yield done;
+            }
+            case "POST /api/desk/removal" -> {
+              Desk.Done done =
+                  new DeskActions(view, writes).remove(request.body(Desk.Removal.class));
+              acted.set(true);
+              yield done;
+            }
+            default -> throw new HttpRefusal(404, "there is no " + request.route());
+          };
+        });
   }
 
   private static String wanted(AdminRequest request) {

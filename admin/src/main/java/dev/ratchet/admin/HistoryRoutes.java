@@ -1,7 +1,5 @@
 package dev.ratchet.admin;
 
-import org.jspecify.annotations.Nullable;
-import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.admin.api.HistoryPage;
 import dev.ratchet.admin.desk.DeskView;
 import dev.ratchet.admin.http.AdminRequest;
@@ -19,6 +17,7 @@ import dev.ratchet.reconcile.api.Undoing;
 import dev.ratchet.reconcile.undo.AuthorUndo;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.server.history.HistoryService;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.write.request.Requester;
@@ -31,29 +30,34 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The paths of {@code ratchet history} and {@code ratchet undo}. */
 record HistoryRoutes(ServedDirectory served) {
   private static final long PROGRESS_NANOS = Duration.ofSeconds(2).toNanos();
 
   Object page(AdminRequest request) throws IOException {
-    return served.read(request, (directory, trail) -> {
-      BiFunction<Long, ShownChange, ShownChange> asSeen = asSeen(request, directory);
-      return page(
-          query(request, new EventText(directory)),
-          directory,
-          (id, change) -> noted(asSeen.apply(id, change), directory.get(id), directory, trail));
-    });
+    return served.read(
+        request,
+        (directory, trail) -> {
+          BiFunction<Long, ShownChange, ShownChange> asSeen = asSeen(request, directory);
+          return page(
+              query(request, new EventText(directory)),
+              directory,
+              (id, change) -> noted(asSeen.apply(id, change), directory.get(id), directory, trail));
+        });
   }
 
   /** An auditor is under the read rules. They cannot be held against an entry that is gone. */
-  private BiFunction<Long, ShownChange, ShownChange> asSeen(AdminRequest request, Directory directory) {
+  private BiFunction<Long, ShownChange, ShownChange> asSeen(
+      AdminRequest request, Directory directory) {
     if (request.ticket().isEmpty() || !served.access(request).isUnderRules()) {
       return (_, change) -> change;
     }
     ReadAccess access = served.access(request);
     DeskView view =
-        new DeskView(directory, served.server().security().orElseThrow(HttpRefusal::notServing), access);
+        new DeskView(
+            directory, served.server().security().orElseThrow(HttpRefusal::notServing), access);
     return (id, change) ->
         directory.get(id) instanceof Entry entry && access.entry(entry)
             ? view.seen(change, entry)

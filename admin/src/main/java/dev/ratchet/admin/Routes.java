@@ -39,6 +39,7 @@ import dev.ratchet.admin.status.ReadinessCheck;
 import dev.ratchet.admin.status.ReplicaOrders;
 import dev.ratchet.admin.status.ReplicaPositions;
 import dev.ratchet.admin.status.Replicas;
+import dev.ratchet.admin.status.SafeguardMarks;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.reconcile.api.Refusal;
 import dev.ratchet.reconcile.api.Undo;
@@ -181,14 +182,25 @@ final class Routes implements HttpPort.Handler {
       case "GET /api/events" -> replicas.events();
       case "GET /api/cluster" -> survey();
       case "GET /api/entry" ->
-          served.read(request, (directory, trail) -> new Browser(directory, trail).entry(request.text("dn")));
+          served.read(
+              request,
+              (directory, trail) -> new Browser(directory, trail).entry(request.text("dn")));
       case "GET /api/find" ->
-          served.read(request, (directory, trail) -> new Browser(directory, trail).find(request.text("text"), request.page()));
+          served.read(
+              request,
+              (directory, trail) ->
+                  new Browser(directory, trail).find(request.text("text"), request.page()));
       case "GET /api/children" ->
-          served.read(request, (directory, trail) -> new Browser(directory, trail).children(request.text("dn"), request.page()));
+          served.read(
+              request,
+              (directory, trail) ->
+                  new Browser(directory, trail).children(request.text("dn"), request.page()));
       case "GET /api/values" ->
-          served.read(request, (directory, trail) -> new Browser(directory, trail)
-                  .values(request.text("dn"), request.text("attribute"), request.page()));
+          served.read(
+              request,
+              (directory, trail) ->
+                  new Browser(directory, trail)
+                      .values(request.text("dn"), request.text("attribute"), request.page()));
       case "GET /api/history" -> new HistoryRoutes(served).page(request);
       case "GET /api/conflicts" -> served.read(directory -> new ConflictList(directory).describe());
       case "GET /api/deleted" ->
@@ -287,6 +299,7 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/archive/changes" ->
           new ArchiveSupply(server, replicas).changes(request, () -> sessions.caller(request));
       case "POST /api/archive/retire" -> new ArchiveSupply(server, replicas).retire();
+      case "POST /api/backup/done" -> new SafeguardMarks(replicas).noteBackup();
       case "GET /api/export" ->
           Copies.export(
               server,

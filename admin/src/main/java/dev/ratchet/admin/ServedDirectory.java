@@ -1,9 +1,8 @@
 package dev.ratchet.admin;
 
-import dev.ratchet.security.access.ReadTrail;
-import com.unboundid.ldap.sdk.ResultCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.console.AdminSessions;
 import dev.ratchet.admin.http.AdminRequest;
@@ -16,6 +15,7 @@ import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.server.Server;
 import dev.ratchet.state.change.EntryId;
@@ -60,7 +60,8 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
       try {
         return read.from(directory, trail);
       } finally {
-        String base = request.text("dn").isEmpty() ? directory.base().toString() : request.text("dn");
+        String base =
+            request.text("dn").isEmpty() ? directory.base().toString() : request.text("dn");
         String mark = sessions.holdsSecret(request) ? ", with the cluster secret" : "";
         if (trail.report("search", base, ResultCode.SUCCESS, request.path() + mark)) {
           security.audit().awaitLines();

@@ -1,8 +1,8 @@
 package dev.ratchet.security;
 
-import dev.ratchet.security.access.ReadTrail;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.security.audit.AuditLog;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.signin.BindResult;
@@ -49,7 +49,15 @@ public final class Auditor {
         : (operation, base, code, detail, entries) ->
             log.add(
                 new AuditLog.Event(
-                    clock.millis(), operation, client, actor.dn(), base, code, detail, proxyOf(actor), entries));
+                    clock.millis(),
+                    operation,
+                    client,
+                    actor.dn(),
+                    base,
+                    code,
+                    detail,
+                    proxyOf(actor),
+                    entries));
   }
 
   private static String proxyOf(Caller actor) {
@@ -92,7 +100,15 @@ public final class Auditor {
     if (log != null) {
       log.add(
           new AuditLog.Event(
-              clock.millis(), operation, client, actor.dn(), target, code, detail, proxyOf(actor), AuditLog.NO_READ));
+              clock.millis(),
+              operation,
+              client,
+              actor.dn(),
+              target,
+              code,
+              detail,
+              proxyOf(actor),
+              AuditLog.NO_READ));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.ratchet.security;
 
-import dev.ratchet.security.access.ReadTrail;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -13,6 +12,7 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.security.access.Callers;
 import dev.ratchet.security.access.PasswordWrites;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.security.hashing.PasswordPool;
 import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.security.policy.BarMark;
@@ -236,7 +236,10 @@ public final class Security implements AutoCloseable {
     return new ReadTrail(audit.ofReads(caller, client), configuration::auditRules);
   }
 
-  /** The same as {@link #readAccess} for a search or a compare, which also sees whom dynamic groups hold. */
+  /**
+   * The same as {@link #readAccess} for a search or a compare, which also sees whom dynamic groups
+   * hold.
+   */
   public ReadAccess searchAccess(Caller caller) {
     return readAccess(caller).withMembersOf(dynamicGroups);
   }

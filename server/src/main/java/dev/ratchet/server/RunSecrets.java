@@ -164,8 +164,9 @@ final class RunSecrets implements KeyringSource {
             && replica.status().witnessInReach()
             && run.storage().orElseThrow().disk().hasRoom();
     if (writes) {
-      new SecretHolders(replica.ledger().roster(), held)
-          .noteOwn(ownAddress, replica.operator()::mark);
+      SecretHolders holders = new SecretHolders(replica.ledger().roster(), held);
+      holders.noteReplacement(ownAddress, replica.timeMillis(), replica.operator()::mark);
+      holders.noteOwn(ownAddress, replica.operator()::mark);
     }
     return writes;
   }

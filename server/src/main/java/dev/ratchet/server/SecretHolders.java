@@ -24,6 +24,11 @@ public final class SecretHolders {
   /** The oldest secret that a server still accepts, by its own word. */
   private static final String ACCEPTS = "accepts ";
 
+  /** When a secret was last replaced, and when last so that no old snapshot gets the new one. */
+  private static final String REPLACED = "replaced";
+
+  private static final String ENDED = "ended";
+
   private final Roster roster;
   private final SecretLabel inUse;
   private final int oldest;
@@ -47,6 +52,31 @@ public final class SecretHolders {
     if (oldest > Math.max(1, accepts(address))) {
       mark.accept(named(ACCEPTS + address), oldest);
     }
+  }
+
+  /** Call it before {@link #noteOwn}. The first server to give a secret up notes the time. */
+  void noteReplacement(String address, long nowMillis, ObjLongConsumer<String> mark) {
+    if (oldest > Math.max(1, highest(ACCEPTS))) {
+      mark.accept(timeOf(REPLACED), nowMillis);
+      if (!entitled.test(address)) {
+        mark.accept(timeOf(ENDED), nowMillis);
+      }
+    }
+  }
+
+  /** A snapshot from before this needs the secret copied to it. It is 0 if none does. */
+  public long revertsNeedSecretBefore() {
+    return roster.marks().get(timeOf(ENDED));
+  }
+
+  /** The same for a clone of a snapshot. */
+  public long clonesNeedSecretBefore() {
+    return roster.marks().get(timeOf(REPLACED));
+  }
+
+  /** Apart from the marks that hold secrets' numbers. */
+  private String timeOf(String event) {
+    return "time " + named(event);
   }
 
   /** The servers that have been removed, and know a secret which this one accepts. */

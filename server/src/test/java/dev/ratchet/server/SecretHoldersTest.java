@@ -82,6 +82,23 @@ final class SecretHoldersTest {
     assertThat(holders(second).keysEntitledAt("c:1")).containsExactly("c");
   }
 
+  @Test
+  void aRemovalDatesTheClonesThatNeedTheSecretAndARotationTheRevertsToo() {
+    holders(first).noteReplacement("a:1", 100, this::mark);
+    assertThat(holders(first).clonesNeedSecretBefore()).isZero();
+
+    holders(second).noteReplacement("a:1", 200, this::mark);
+    holders(second).noteOwn("a:1", this::mark);
+    holders(second).noteReplacement("newcomer:1", 300, this::mark);
+    assertThat(holders(second).clonesNeedSecretBefore()).isEqualTo(200);
+    assertThat(holders(second).revertsNeedSecretBefore()).isZero();
+
+    Keyring third = second.step().step().step();
+    holders(third).noteReplacement("a:1", 400, this::mark);
+    assertThat(holders(third).revertsNeedSecretBefore()).isEqualTo(400);
+    assertThat(holders(third).highest()).isEqualTo(2);
+  }
+
   private SecretHolders holders(Keyring held) {
     return new SecretHolders(ledger.roster(), held);
   }

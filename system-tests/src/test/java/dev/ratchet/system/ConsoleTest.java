@@ -9,6 +9,7 @@ import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Reach;
 import dev.ratchet.admin.api.RosterReport;
+import dev.ratchet.admin.api.Safeguards;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.Diagnosis;
 import dev.ratchet.lab.Disks;
@@ -518,7 +519,8 @@ class ConsoleTest {
                   ServerReport.Clients.UNKNOWN,
                   null));
     }
-    return Diagnosis.of(servers, new RosterReport(List.of(), List.of(), 0, List.of()));
+    return Diagnosis.of(
+        servers, new RosterReport(List.of(), List.of(), 0, List.of(), Safeguards.NONE));
   }
 
   private void sees(String... texts) {

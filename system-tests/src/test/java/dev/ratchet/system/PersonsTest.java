@@ -47,7 +47,11 @@ class PersonsTest {
           .contains("555-0100");
       as(cluster, "administrator", "s0", "group", "add", "night").ok();
 
+      as(cluster, "administrator", "s0", "show", dn("monitor")).ok();
+
       assertThat(lines(cluster))
+          .anyMatch(line -> line.contains("/api/history; returns homePhone"))
+          .anyMatch(line -> line.contains("/api/entry; returns homePhone"))
           .anyMatch(line -> isCommand(line, "monitor", 50, "drain s1"))
           .anyMatch(line -> isCommand(line, "operator", 0, "drain s1"))
           .anyMatch(line -> isCommand(line, "operator", 53, "remove s2"))
@@ -109,6 +113,11 @@ class PersonsTest {
       // Its ticket was sealed under the old secret, so it signs in again.
       assertThat(posing.bytes(url, "status", null)).isNotEmpty();
       as(cluster, "operator", "s0", "readmit", "s2").ok();
+
+      as(cluster, "administrator", "s0", "backup", home.resolve("backup")).ok();
+      eventually(() ->
+          assertThat(as(cluster, "monitor", "s1", "status").ok())
+              .contains("Last good backup: 2", "A clone of a snapshot from before 2"));
     }
   }
 
@@ -153,6 +162,8 @@ class PersonsTest {
     StringBuilder ldif =
         new StringBuilder(
             "dn: cn=phones,cn=config\nchangetype: add\nobjectClass: ratchetReadRule\nratchetAttribute: homePhone\n\n");
+    ldif.append(
+        "dn: cn=calls,cn=config\nchangetype: add\nobjectClass: ratchetAuditRule\nratchetAttribute: homePhone\n\n");
     for (String role : List.of("monitor", "operator", "auditor", "administrator")) {
       ldif.append(
           """

@@ -17,7 +17,8 @@ public record ClusterReport(
     List<Finding> attention,
     List<ServerReport> servers,
     List<RosterReport.IdentityChange> timeline,
-    List<ReadOnlyReport> readOnly) {
+    List<ReadOnlyReport> readOnly,
+    Safeguards safeguards) {
 
   /**
    * One thing that needs attention, with the next step.

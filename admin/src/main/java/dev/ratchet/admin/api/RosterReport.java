@@ -14,11 +14,13 @@ public record RosterReport(
     List<Member> members,
     List<IdentityChange> timeline,
     long conflicts,
-    List<String> withOldSecret) {
+    List<String> withOldSecret,
+    Safeguards safeguards) {
 
-  /** An older server leaves the last out. */
+  /** An older server leaves the last two out. */
   public RosterReport {
     withOldSecret = Objects.requireNonNullElse(withOldSecret, List.of());
+    safeguards = Objects.requireNonNullElse(safeguards, Safeguards.NONE);
   }
 
   /** The servers that have been declared gone. */

@@ -75,7 +75,8 @@ public final class Diagnosis {
         findings,
         servers,
         timeline(servers, roster),
-        List.of());
+        List.of(),
+        roster.safeguards());
   }
 
   /** The cluster hears of a new identity only as its server passes the gate. */

@@ -117,7 +117,8 @@ public final class ReadOnlySurvey {
         findings,
         cluster.servers(),
         cluster.timeline(),
-        servers);
+        servers,
+        cluster.safeguards());
   }
 
   private static String advice(ReadOnlyReport report) {

@@ -1,7 +1,5 @@
 package dev.ratchet.admin.console;
 
-import dev.ratchet.schema.AttributeType;
-import dev.ratchet.security.access.ReadTrail;
 import static com.unboundid.ldap.sdk.Filter.createEqualityFilter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -25,9 +23,11 @@ import dev.ratchet.directory.search.Scope;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.access.ReadTrail;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -116,7 +116,8 @@ public record Browser(Directory directory, ReadTrail trail) {
     NameSearch names = new NameSearch(directory, text);
     List<Line> exact = new ArrayList<>();
     search(createEqualityFilter("uid", text), _ -> true, 0, exact);
-    return search(names.candidates(), entry -> names.matches(entry, type -> tests(type, entry)), page, exact);
+    return search(
+        names.candidates(), entry -> names.matches(entry, type -> tests(type, entry)), page, exact);
   }
 
   private boolean tests(AttributeType type, Entry entry) {

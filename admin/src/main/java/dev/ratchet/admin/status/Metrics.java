@@ -107,6 +107,10 @@ public final class Metrics {
           archive.inStepMillis() / 1000,
           "When it last reported having every write, or 0.");
       m.value(
+          "last_backup_timestamp_seconds",
+          new SafeguardMarks(replicas).read().lastBackupMillis() / 1000,
+          "When the cluster's last good backup was finished, or 0.");
+      m.value(
           "removed_servers_with_secret",
           replicas.removedWithSecret().size(),
           "Removed servers whose cluster secret this server still accepts.");

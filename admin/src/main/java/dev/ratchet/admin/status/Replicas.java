@@ -278,7 +278,8 @@ public final class Replicas {
         members(status),
         status.identityChanges().stream().map(Replicas::identityChange).toList(),
         conflicts(),
-        ask(replica -> server.secretHolders(replica).behind()));
+        ask(replica -> server.secretHolders(replica).behind()),
+        new SafeguardMarks(this).read());
   }
 
   List<String> removedWithSecret() {

@@ -8,6 +8,7 @@ import dev.ratchet.admin.api.ClusterReport.Finding;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Reach;
 import dev.ratchet.admin.api.RosterReport;
+import dev.ratchet.admin.api.Safeguards;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.platform.Json;
 import dev.ratchet.platform.Wording;
@@ -174,7 +175,8 @@ final class DiagnosisTest {
   }
 
   private static ClusterReport diagnose(ServerReport... servers) {
-    return Diagnosis.of(List.of(servers), new RosterReport(List.of(), List.of(), 0, List.of()));
+    return Diagnosis.of(
+        List.of(servers), new RosterReport(List.of(), List.of(), 0, List.of(), Safeguards.NONE));
   }
 
   private static Finding only(ClusterReport cluster) {

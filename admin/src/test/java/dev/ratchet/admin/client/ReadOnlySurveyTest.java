@@ -9,6 +9,7 @@ import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ReadOnlyReport.Enrolled;
 import dev.ratchet.admin.api.ReadOnlyReport.Listing;
+import dev.ratchet.admin.api.Safeguards;
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.platform.Json;
 import java.io.IOException;
@@ -65,7 +66,8 @@ final class ReadOnlySurveyTest {
             0,
             List.of(),
             List.of(alarm));
-    var well = new ClusterReport(0, true, List.of(), List.of(), List.of(), List.of());
+    var well =
+        new ClusterReport(0, true, List.of(), List.of(), List.of(), List.of(), Safeguards.NONE);
     ClusterReport all = ReadOnlySurvey.addTo(well, List.of(north));
     assertThat(all.healthy()).isFalse();
     assertThat(all.attention())

@@ -1,18 +1,16 @@
 package dev.ratchet.admin.console;
 
-import java.util.List;
-import dev.ratchet.security.access.ReadTrail;
-import java.util.List;
-import dev.ratchet.security.access.ReadTrail;
 import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.admin.api.Messages.EntryView;
+import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.write.fixture.SmallHeap;
 import dev.ratchet.write.fixture.WritableStore;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -44,7 +42,8 @@ class BrowserTest {
                     .collect(Collectors.joining("|", "add: member|", ""))));
       }
       store.save(modify(NURSES, "replace: description|description: last"));
-      Callable<EntryView> page = () -> new Browser(store.directory, new ReadTrail(null, List::of)).entry(NURSES);
+      Callable<EntryView> page =
+          () -> new Browser(store.directory, new ReadTrail(null, List::of)).entry(NURSES);
       for (Future<EntryView> shown : threads.invokeAll(Collections.nCopies(PAGES, page))) {
         assertThat(shown.get().attributes()).anyMatch(each -> each.count() >= MEMBERS);
         assertThat(shown.get().stamps()).hasSize(200);

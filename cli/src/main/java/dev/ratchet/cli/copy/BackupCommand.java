@@ -1,5 +1,6 @@
 package dev.ratchet.cli.copy;
 
+import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.archive.folder.Encryption;
 import dev.ratchet.cli.connect.OneServer;
@@ -93,6 +94,11 @@ public final class BackupCommand implements Callable<Integer> {
       }
     }
     LackingSites.requireNone("backup", lackingSites);
+    try {
+      var _ = session.client().ask(session.server().adminUrl(), "backup/done", "", Note.class);
+    } catch (IOException e) {
+      System.err.println("The backup is good, but the status will not show it: " + e.getMessage());
+    }
     return 0;
   }
 

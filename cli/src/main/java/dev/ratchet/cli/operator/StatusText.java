@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.Names;
 import dev.ratchet.admin.api.ReadOnlyReport;
+import dev.ratchet.admin.api.Safeguards;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.platform.Wording;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -48,6 +50,7 @@ final class StatusText {
       String about = finding.servers().isEmpty() ? "" : Wording.some(finding.servers()) + ": ";
       out.append(Wording.safe(about + finding.text())).append('\n');
     }
+    out.append(safeguards(cluster.safeguards()));
     out.append(serving(cluster.servers()))
         .append(" in ")
         .append(Wording.count(sites.size(), "site", "sites"));
@@ -60,6 +63,31 @@ final class StatusText {
                 .append(". Voters: ")
                 .append(named(any.voters())));
     return out.append(".\n").toString();
+  }
+
+  private static String safeguards(Safeguards has) {
+    String text =
+        has.lastBackupMillis() == 0
+            ? ""
+            : "Last good backup: %s.\n".formatted(time(has.lastBackupMillis()));
+    if (has.revertsNeedSecretBeforeMillis() > 0) {
+      text += needsSecret("A snapshot", has.revertsNeedSecretBeforeMillis());
+    }
+    if (has.clonesNeedSecretBeforeMillis() > has.revertsNeedSecretBeforeMillis()) {
+      text += needsSecret("A clone of a snapshot", has.clonesNeedSecretBeforeMillis());
+    }
+    return text;
+  }
+
+  private static String needsSecret(String what, long beforeMillis) {
+    return what
+        + " from before "
+        + time(beforeMillis)
+        + " needs cluster-secret.pem copied to it.\n";
+  }
+
+  private static String time(long millis) {
+    return Instant.ofEpochSecond(Math.ceilDiv(millis, 1000)).toString();
   }
 
   /** Of all servers together. A few connections are not worth a line. */

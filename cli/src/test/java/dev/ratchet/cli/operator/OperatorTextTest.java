@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ratchet.admin.api.ClusterReport;
 import dev.ratchet.admin.api.ClusterReport.Finding;
 import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.Safeguards;
 import dev.ratchet.admin.api.ServerReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,8 @@ class OperatorTextTest {
 
     assertThat(
             new StatusText(
-                    new ClusterReport(0, false, List.of(down), servers, List.of(), List.of()))
+                    new ClusterReport(
+                        0, false, List.of(down), servers, List.of(), List.of(), Safeguards.NONE))
                 .render())
         .isEqualTo(
             """

@@ -398,7 +398,8 @@ final class RequestScheduler implements ClientSession {
               ? run.replica.sessionToken(run.directory.seenUsn()).encode()
               : session.value());
     }
-    if (request.audited || (request.operation != RequestKind.SEARCH && request.operation != RequestKind.COMPARE)) {
+    if (request.audited
+        || (request.operation != RequestKind.SEARCH && request.operation != RequestKind.COMPARE)) {
       connection.outbox().awaitAudit();
     }
     reply.write(request.id, request.operation.resultTag, connection.outbox().writer());

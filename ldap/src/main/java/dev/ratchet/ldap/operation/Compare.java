@@ -1,11 +1,10 @@
 package dev.ratchet.ldap.operation;
 
-import dev.ratchet.security.access.ReadTrail;
-import dev.ratchet.directory.search.SearchShape;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Timeless;
+import dev.ratchet.directory.search.SearchShape;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
 import dev.ratchet.ldap.serving.ServingRun;
@@ -20,6 +19,7 @@ import dev.ratchet.schema.FilterTarget;
 import dev.ratchet.schema.MatchingRule;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.security.policy.Caller;
 import java.util.function.Predicate;
 
@@ -71,20 +71,21 @@ public final class Compare {
     ReadAccess access = run.security.searchAccess(caller).leaving(trail);
     LdapReply reply;
     try {
-      reply = TargetEntry.read(
-        run.directory,
-        dn,
-        request,
-        access,
-        entry -> {
-            trail.tests(equal, entry, false);
-            return answer(
-                attr,
-                equal,
-                present,
-                access.asSeen(entry),
-                type -> access.entry(entry) && access.attribute(entry, type));
-        });
+      reply =
+          TargetEntry.read(
+              run.directory,
+              dn,
+              request,
+              access,
+              entry -> {
+                trail.tests(equal, entry, false);
+                return answer(
+                    attr,
+                    equal,
+                    present,
+                    access.asSeen(entry),
+                    type -> access.entry(entry) && access.attribute(entry, type));
+              });
     } catch (LDAPException refusal) {
       reply = LdapReply.of(refusal);
     }

@@ -59,21 +59,15 @@ final class FeedOpening {
     fingerprint = Objects.hash(query.fingerprint(), selection.fingerprint(), query.typesOnly());
   }
 
-  Feed open(Feed.Asked asked, com.unboundid.ldap.sdk.Filter filter, ReadAccess access, SearchAudit audit)
+  Feed open(
+      Feed.Asked asked, com.unboundid.ldap.sdk.Filter filter, ReadAccess access, SearchAudit audit)
       throws LDAPException {
     EntryWriter entries = new EntryWriter(selection, query.typesOnly(), access);
     Entry base = TargetEntry.target(run.directory, baseDn, request, access);
     Filter compiled = Filter.compile(filter, schema);
     audit.asks(compiled, base, null);
     FeedView view =
-        new FeedView(
-            run.directory,
-            schema,
-            entries,
-            base,
-            query.scope(),
-            compiled,
-            fingerprint);
+        new FeedView(run.directory, schema, entries, base, query.scope(), compiled, fingerprint);
     int limit = access.unlimited() ? Integer.MAX_VALUE : run.limits.sizeLimit();
     return new Feed(
         run,

@@ -104,7 +104,8 @@ public final class Search {
             ? run.security.readAccess(caller)
             : run.security.searchAccess(caller);
     this.query = Query.read(request.body());
-    this.audit = new SearchAudit(run.security.trail(caller, session.clientAddress()), request, query);
+    this.audit =
+        new SearchAudit(run.security.trail(caller, session.clientAddress()), request, query);
     access.leaving(audit.trail);
     this.continuation = Continuation.of(request, query, caller);
     this.dereference =

@@ -1,18 +1,19 @@
 package dev.ratchet.ldap.operation;
 
-import dev.ratchet.ldap.wire.BerReader;
-import dev.ratchet.ldap.message.LdapRequest;
-import dev.ratchet.ldap.results.Matches;
-import org.jspecify.annotations.Nullable;
-import dev.ratchet.ldap.message.Query;
-import dev.ratchet.security.access.ReadTrail;
-import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.search.SearchShape;
-import dev.ratchet.ldap.results.ServerSideSort;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.schema.Filter;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.search.SearchShape;
+import dev.ratchet.ldap.message.LdapRequest;
+import dev.ratchet.ldap.message.Query;
+import dev.ratchet.ldap.results.Matches;
+import dev.ratchet.ldap.results.ServerSideSort;
+import dev.ratchet.ldap.wire.BerReader;
+import dev.ratchet.schema.Filter;
+import dev.ratchet.security.access.ReadTrail;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When a search's {@link ReadTrail} becomes a line: once for each page, however that ends, and for

@@ -41,10 +41,10 @@ final class TargetEntry {
         entry -> {
           access.trail().tests(assertion, entry, false);
           return assertion.matches(
-                    access.asSeen(entry),
-                    type -> access.entry(entry) && access.attribute(entry, type))
-                ? Optional.of(work.apply(entry))
-                : Optional.empty();
+                  access.asSeen(entry),
+                  type -> access.entry(entry) && access.attribute(entry, type))
+              ? Optional.of(work.apply(entry))
+              : Optional.empty();
         };
     while (true) {
       if (access.start(dn).atOneMoment(ifAsserted) instanceof Optional<T> result) {

@@ -1,14 +1,12 @@
 package dev.ratchet.ldap.operation;
 
-import dev.ratchet.schema.Filter;
-import dev.ratchet.security.access.ReadTrail;
-import com.unboundid.ldap.sdk.ResultCode;
-import dev.ratchet.directory.search.SearchShape;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.search.SearchShape;
 import dev.ratchet.ldap.message.Filters;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
@@ -23,7 +21,9 @@ import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.model.SessionToken;
+import dev.ratchet.schema.Filter;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.PolicyState;
 import dev.ratchet.security.route.Routed;
@@ -196,7 +196,8 @@ public final class Update {
     if (selection != null && entry != null) {
       BerWriter out = new BerWriter(1 << 10);
       ReadTrail trail = run.security.trail(caller, caller.client());
-      new EntryWriter(selection, false, run.security.readAccess(caller).leaving(trail)).write(entry, out);
+      new EntryWriter(selection, false, run.security.readAccess(caller).leaving(trail))
+          .write(entry, out);
       trail.sends(entry);
       var _ = trail.report("search", entry.dn().toString(), reply.code, "read control");
       reply.withControl(control.oid, out.toArray());

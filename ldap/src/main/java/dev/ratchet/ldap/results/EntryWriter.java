@@ -1,6 +1,5 @@
 package dev.ratchet.ldap.results;
 
-import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.ldap.wire.BerWriter;
@@ -10,6 +9,7 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.access.ReadTrail;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

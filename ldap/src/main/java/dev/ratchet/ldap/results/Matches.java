@@ -1,6 +1,5 @@
 package dev.ratchet.ldap.results;
 
-import dev.ratchet.security.access.ReadTrail;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
@@ -8,6 +7,7 @@ import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.store.RowWatch;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

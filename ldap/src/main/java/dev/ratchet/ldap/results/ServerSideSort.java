@@ -1,6 +1,5 @@
 package dev.ratchet.ldap.results;
 
-import dev.ratchet.schema.AttributeType;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -14,6 +13,7 @@ import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.MatchingRule;
 import dev.ratchet.schema.Schema;

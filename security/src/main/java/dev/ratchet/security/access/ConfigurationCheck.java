@@ -1,6 +1,5 @@
 package dev.ratchet.security.access;
 
-import dev.ratchet.security.policy.AuditRule;
 import static dev.ratchet.write.request.Refusal.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,6 +13,7 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.password.KerberosRealm;
 import dev.ratchet.security.password.ServiceKeytab;
+import dev.ratchet.security.policy.AuditRule;
 import dev.ratchet.security.policy.CertificateField;
 import dev.ratchet.security.policy.CertificateFile;
 import dev.ratchet.security.policy.CertificateRule;
@@ -89,7 +89,9 @@ public final class ConfigurationCheck {
         .anyMatch(mod ->
             switch (mod.attr().key()) {
               case "ratchetrole" ->
-                  mod.values().stream().map(Role::named).anyMatch(it -> it != null && it.isOfCluster());
+                  mod.values().stream()
+                      .map(Role::named)
+                      .anyMatch(it -> it != null && it.isOfCluster());
               case "objectclass" -> mod.values().stream().anyMatch(AuditRule::isClass);
               default -> false;
             });
@@ -261,7 +263,9 @@ public final class ConfigurationCheck {
       case "ratchetattribute" -> {
         AttributeType type = ReadRule.type(value, directory.schema());
         require(type.known(), "the schema has no attribute " + text);
-        require(!ReadAccess.secret(type), text + " is a secret, which only a role can open, and whose reads are always audited");
+        require(
+            !ReadAccess.secret(type),
+            text + " is a secret, which only a role can open, and whose reads are always audited");
       }
       case "ratchetaudience" ->
           require(

@@ -1,14 +1,14 @@
 package dev.ratchet.security.access;
 
-import java.util.ArrayList;
-import dev.ratchet.schema.AttributeType;
-import dev.ratchet.security.policy.AuditRule;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import com.unboundid.ldap.sdk.ResultCode;
-import java.util.function.Supplier;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.security.policy.AuditRule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one request has learned that is audited. Every way of reading tells it what it shows and

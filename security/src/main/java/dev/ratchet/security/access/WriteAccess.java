@@ -1,6 +1,5 @@
 package dev.ratchet.security.access;
 
-import dev.ratchet.security.policy.AuditRule;
 import static dev.ratchet.write.request.Refusal.denied;
 
 import com.unboundid.ldap.sdk.LDAPException;
@@ -17,6 +16,7 @@ import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.policy.Account;
+import dev.ratchet.security.policy.AuditRule;
 import dev.ratchet.security.policy.BarMark;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Configuration;

@@ -15,10 +15,10 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One JSON line for each sign-in, write and audited read. Events are queued, and an answer waits until the queue
- * is with the kernel, so one write serves many answers. A frozen disk holds up only the log's own
- * threads, or one caller of {@link #writeHere}. Events carry attribute names and never values, so
- * no secret can reach the file.
+ * One JSON line for each sign-in, write and audited read. Events are queued, and an answer waits
+ * until the queue is with the kernel, so one write serves many answers. A frozen disk holds up only
+ * the log's own threads, or one caller of {@link #writeHere}. Events carry attribute names and
+ * never values, so no secret can reach the file.
  *
  * <p>What was done to the directory goes into a second file too, where no flood of sign-ins or
  * refusals pushes it out.

@@ -1,16 +1,16 @@
 package dev.ratchet.security.policy;
 
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.AttributeType;
-import java.util.stream.Collectors;
 import dev.ratchet.schema.Dn;
-import dev.ratchet.state.change.EntryId;
-import org.jspecify.annotations.Nullable;
 import dev.ratchet.schema.Schema;
-import java.util.Set;
-import java.util.stream.Stream;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
-import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.state.change.EntryId;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A ratchetAuditRule entry. Where a conflict leaves its meaning in doubt, it covers more.
@@ -29,7 +29,8 @@ public record AuditRule(Set<String> attributes, Scopes scopes) {
         entry.values(RuleLimit.ATTRIBUTES.attr()).stream()
             .filter(value -> !RuleLimit.ATTRIBUTES.isNothing(value))
             .map(value -> ReadRule.type(value, schema).key())
-            .flatMap(key -> Stream.concat(Stream.of(key), schema.heirs(key).map(AttributeType::key)))
+            .flatMap(
+                key -> Stream.concat(Stream.of(key), schema.heirs(key).map(AttributeType::key)))
             .collect(Collectors.toSet());
     Scopes scopes = Scopes.read(entry);
     return new AuditRule(attributes, scopes.tops().isEmpty() ? Scopes.EVERYWHERE : scopes);

@@ -10,7 +10,8 @@ public record Auditing(View view) {
     return attribute.isSecret()
         ? Truth.YES
         : view.all(Kind.AUDIT_RULE).stream()
-            .filter(rule -> view.sureValues(rule, Attribute.RULE_ATTRIBUTE).contains(attribute.ldapName))
+            .filter(rule ->
+                view.sureValues(rule, Attribute.RULE_ATTRIBUTE).contains(attribute.ldapName))
             .map(rule -> scopes.covers(rule, entry))
             .reduce(Truth.NO, Truth::or);
   }

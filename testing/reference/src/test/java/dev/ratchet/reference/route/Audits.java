@@ -1,22 +1,21 @@
 package dev.ratchet.reference.route;
 
-import dev.ratchet.reference.model.Auditing;
-import dev.ratchet.reference.server.Client;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
-import com.unboundid.ldap.sdk.LDAPException;
-import java.util.List;
-import dev.ratchet.reference.server.Mismatch;
-import com.unboundid.ldap.sdk.SearchScope;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.unboundid.ldap.sdk.Entry;
+
 import com.unboundid.ldap.sdk.Filter;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.SearchScope;
 import dev.ratchet.reference.model.Attribute;
+import dev.ratchet.reference.model.Auditing;
 import dev.ratchet.reference.model.Handles.Kind;
 import dev.ratchet.reference.model.Truth;
 import dev.ratchet.reference.model.View;
-import java.io.RandomAccessFile;
+import dev.ratchet.reference.server.Client;
+import dev.ratchet.reference.server.Mismatch;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.util.List;
 
 /** A search leaves a line just if it tests or returns what is audited. */
 final class Audits {
@@ -46,12 +45,14 @@ final class Audits {
     sight.server().security().audit().awaitLines();
     try (InputStream log = Files.newInputStream(sight.server().auditLog())) {
       log.skipNBytes(Files.size(sight.server().auditLog()));
-      int found = sight.client().connection.search(dn, SearchScope.BASE, filter, attribute).getEntryCount();
+      int found =
+          sight.client().connection.search(dn, SearchScope.BASE, filter, attribute).getEntryCount();
       sight.server().security().audit().awaitLines();
       boolean line = new String(log.readAllBytes(), UTF_8).contains("\"operation\":\"search\"");
       if (audited == (line ? Truth.NO : Truth.YES)) {
         throw new Mismatch(
-            "audit", "%s %s %s left %s line".formatted(person, filter, attribute, line ? "a" : "no"));
+            "audit",
+            "%s %s %s left %s line".formatted(person, filter, attribute, line ? "a" : "no"));
       }
       return found > 0;
     }

@@ -1,6 +1,5 @@
 package dev.ratchet.reference.route;
 
-import java.io.IOException;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPResult;
@@ -17,6 +16,7 @@ import dev.ratchet.reference.model.View;
 import dev.ratchet.reference.server.Client;
 import dev.ratchet.reference.server.Mismatch;
 import dev.ratchet.reference.server.Requests;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
