@@ -59,6 +59,12 @@ public final class OutboundReplication {
   /** How long a bare position is kept back from a peer that does not confirm it. */
   private static final long QUIET_MILLIS = 50;
 
+  /**
+   * A busy site's root hears all its servers, so each sends it only so many messages for each of
+   * its rounds, and one while the root is short of processor time.
+   */
+  private static final int MOST_UNANSWERED = 2;
+
   /** A longer note is a catch-up's list of retired runs, which would only fill memory. */
   private static final int MOST_NOTED_RUNS_KEPT = 4096;
 
@@ -91,6 +97,10 @@ public final class OutboundReplication {
   private long reportedUsn;
   private long lastSentChangeUsn;
   private long hurriedUsn;
+
+  /** How many messages have gone since the peer last sent changes. */
+  private int unanswered;
+
   private long confirmMillis = UNTIMED_ROUND_TRIP_MILLIS;
 
   /** The USN whose confirmation is being timed, and when it was sent. */
@@ -157,6 +167,7 @@ public final class OutboundReplication {
 
   /** What came from the peer need not go back to it. */
   void holdsAlready(Changes received) {
+    unanswered = 0;
     if (received.note().size() <= MOST_NOTED_RUNS_KEPT) {
       raise(received.note());
     }
@@ -181,7 +192,7 @@ public final class OutboundReplication {
   long pump(Pacing pacing) {
     long before = sentWeight;
     int spent = 0;
-    while (pull != null && isDue()) {
+    while (pull != null && !awaitsRound(pacing) && isDue()) {
       if (spent >= READS_PER_TURN * BLOCKS_A_READ) {
         self.again();
         break;
@@ -190,6 +201,17 @@ public final class OutboundReplication {
       step(pull, pacing);
     }
     return sentWeight - before;
+  }
+
+  private boolean awaitsRound(Pacing pacing) {
+    return unanswered >= (peer.lostPercent() > TurnPace.HARMLESS_PERCENT ? 1 : MOST_UNANSWERED)
+        && pacing.isPaced()
+        && peer.isMyParent()
+        && peer.isLocal()
+        && reachedTail
+        && log.lastUsn() - cursor < FEW_CHANGES
+        && !(peer.isMyWitness() && log.urgentUsn() > cursor)
+        && !self.reached(quietUntil);
   }
 
   private boolean nextIsPacked() {
@@ -278,6 +300,7 @@ public final class OutboundReplication {
               (pressing || log.awaitedUsn() > toldUsn) && remaining == 0,
               note);
       peer.send(message);
+      unanswered = remaining == 0 ? unanswered + 1 : 0;
       sentWeight += message.weight();
 
       toldUsn = cursor;
@@ -304,20 +327,27 @@ public final class OutboundReplication {
     }
   }
 
-  /** A paced round hurries the one witness that it needs, so the ring can otherwise rest. */
+  /**
+   * A paced round hurries the one witness that it needs, so the ring can otherwise rest. What no
+   * client here waits for goes down the tree with the rounds, and by itself only after a whole
+   * beat.
+   */
   private long restMillis(Pacing pacing) {
-    return pacing.isPaced()
-            && !pacing.hasSlack()
-            && peer.isLocal()
-            && peer.isServing()
-            && !peer.isInTree()
+    if (!pacing.isPaced() || !peer.isLocal()) {
+      return pacing.pauseMillis();
+    } else if (peer.isMyChild()) {
+      return Math.max(Beat.MILLIS - 1, pacing.pauseMillis());
+    }
+    return !pacing.hasSlack() && peer.isServing() && !peer.isInTree()
         ? QUIET_MILLIS
         : pacing.pauseMillis();
   }
 
+  /** A child that has sent changes waits for an answer. */
   private boolean mayKeepQuiet(Pacing pacing) {
     return (pacing.hasSlack() ? !peer.isMyWitness() : pacing.isPaced() && peer.isMyParent())
         && peer.isLocal()
+        && !(pacing.isPaced() && unanswered == 0 && peer.isMyChild())
         && self.now() < quietUntil
         && !isNoteDue();
   }

@@ -10,6 +10,11 @@ public interface Pacing {
   /** Whether that round trip is so long that the site's own copies are made in its shadow. */
   boolean hasSlack();
 
+  /** Whether the tree brings every change in time, so that the ring need only confirm it. */
+  default boolean goesByTree() {
+    return hasSlack() || (isPaced() && offSiteMillis() > 0);
+  }
+
   /** The least time between two sends that a client waits for. */
   long pauseMillis();
 

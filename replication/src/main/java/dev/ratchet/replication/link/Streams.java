@@ -199,7 +199,7 @@ public final class Streams {
    * neighbour would need a trip of their own to the WAN link, so the tree gets a head start.
    */
   private boolean awaitsTree(Peer peer) {
-    return pacing.hasSlack()
+    return pacing.goesByTree()
         && peer.isLocal()
         && !peer.isInTree()
         && peer.inbound().nextIsNewSince(Beat.MILLIS + pacing.pauseMillis());

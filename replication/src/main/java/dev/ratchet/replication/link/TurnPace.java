@@ -14,7 +14,7 @@ final class TurnPace {
   private static final long STALL_MILLIS = 8;
 
   /** A server that loses no more than this share of a period is never far behind. */
-  private static final int HARMLESS_PERCENT = 5;
+  static final int HARMLESS_PERCENT = 5;
 
   private final LocalRun self;
   private final Peers peers;

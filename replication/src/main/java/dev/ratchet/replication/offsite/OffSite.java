@@ -233,7 +233,7 @@ public final class OffSite {
   public void send() {
     voterCopies.answer();
     if (savesInTwoSites()) {
-      copy.relay(hasSlack(), tempo.isPaced());
+      copy.relay(hasSlack() || tempo.isPaced());
       news.tell(new WanNews(waiver.standing(), roundTripMillis));
       if (self.settings().refusesWhenCutOff() && isolation.isSilent()) {
         departures.relay();

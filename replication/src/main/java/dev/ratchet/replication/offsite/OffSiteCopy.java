@@ -49,10 +49,30 @@ final class OffSiteCopy {
   private static final class Neighbour {
     @Nullable Position anchor;
     final Deque<Owed> owed = new ArrayDeque<>();
+
+    /** The ends of the messages that have brought it changes. It can confirm only whole ones. */
+    final Deque<Long> sentEnds = new ArrayDeque<>();
+
     long notedUsn;
+    long sentUsn;
     long offSiteUsn;
 
-    long toldUsn;
+    /** Returns whether a message has come to be off site since the last call. */
+    boolean hasNews(long lastSentUsn, long myOffSiteUsn) {
+      if (lastSentUsn > sentUsn) {
+        sentUsn = lastSentUsn;
+        if (sentEnds.size() == MOST_OWED) {
+          sentEnds.remove();
+        }
+        sentEnds.add(lastSentUsn);
+      }
+      boolean news = false;
+      while (!sentEnds.isEmpty() && sentEnds.element() <= myOffSiteUsn) {
+        sentEnds.remove();
+        news = true;
+      }
+      return news;
+    }
   }
 
   private final LocalRun self;
@@ -197,19 +217,19 @@ final class OffSiteCopy {
   }
 
   /** Called with the journal sealed. */
-  void relay(boolean slack, boolean paced) {
+  void relay(boolean byTree) {
     if (peersRevision != peers.revision()) {
       peersRevision = peers.revision();
       neighbours.keySet().removeIf(Peer::isClosed);
     }
     for (Peer peer : peers.active()) {
       if (peer.isLocal() && (peer.isFollowed() || peer.outbound().isActive())) {
-        relay(peer, neighbour(peer), slack, paced);
+        relay(peer, neighbour(peer), byTree);
       }
     }
   }
 
-  private void relay(Peer peer, Neighbour neighbour, boolean slack, boolean paced) {
+  private void relay(Peer peer, Neighbour neighbour, boolean byTree) {
     // Safety rule: saved-off-site.
     long position = peer.inbound().position();
     if (position > neighbour.notedUsn) {
@@ -223,12 +243,10 @@ final class OffSiteCopy {
     while (!neighbour.owed.isEmpty() && neighbour.owed.element().myUsn <= usn()) {
       theirUsn = neighbour.owed.remove().theirUsn;
     }
-    boolean hasNews = Math.min(usn(), peer.outbound().lastSentChangeUsn()) > neighbour.toldUsn;
+    boolean hasNews = neighbour.hasNews(peer.outbound().lastSentChangeUsn(), usn());
     Confirmed now = confirmed;
     if (now != null && (theirUsn > 0 || hasNews)) {
-      neighbour.toldUsn = usn();
-      boolean awaited =
-          (!slack && (hasNews || !paced)) || (peer.isInTree() && !peer.equals(uplink));
+      boolean awaited = !byTree || (peer.isInTree() && !peer.equals(uplink));
       peer.sendBy(
           awaited ? self.now() : Beat.after(self.now() + UNAWAITED_MILLIS),
           new Relayed(theirUsn, usn(), now.anchor));

@@ -36,9 +36,7 @@ final class MemberChoice {
    * clones are often discarded, so they never outnumber the others.
    */
   List<String> best() {
-    // A server that lags may itself be why it hears nothing, so it lets the others act first.
-    boolean urgent =
-        !lists.hasQuorum(present()) && !mates.isPair(lists.members()) && !peers.fitness().lags();
+    boolean urgent = !lists.hasQuorum(present()) && !mates.isPair(lists.members()) && !isDoubtful();
     List<ServerEntry> fit = new ArrayList<>();
     for (ServerEntry entry : roster.active()) {
       String address = entry.address();
@@ -56,6 +54,11 @@ final class MemberChoice {
     int places = others == 0 ? SMALL_LIST : Math.clamp(SMALL_LIST - others, 0, others);
     fit.removeAll(young.subList(Math.min(places, young.size()), young.size()));
     return fit.stream().map(ServerEntry::address).toList();
+  }
+
+  /** It may itself be why it hears nothing, so it lets the others act first. */
+  private boolean isDoubtful() {
+    return peers.fitness().lags() || peers.fitness().losesPackets();
   }
 
   /** A server that lags does not join a list that works without it. */

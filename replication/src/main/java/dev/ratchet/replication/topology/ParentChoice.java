@@ -22,10 +22,15 @@ import org.jspecify.annotations.Nullable;
  * Picks this server's parent. Sites are ordered by the {@link SiteMap}, and their servers by age.
  * Each server follows, and is followed by, the first serving one among some that come before it. So
  * whatever is cut off forms a tree of its own, with no election, and only a site's first live
- * server has a WAN parent.
+ * server has a WAN parent. A server that lags is nobody's parent, so it may follow a younger one.
  */
 public final class ParentChoice {
-  /** Each level costs a write four hops, and with five children a site of 31 has two levels. */
+  /**
+   * Each further level costs a write four hops. The root sends every change to each child, which
+   * fills 1 Gbit/s at about 30,000 changes a second. See journal/a-writes-way.md.
+   */
+  private static final int ROOTS_CHILDREN = 24;
+
   private static final int FAN_OUT = 5;
 
   private static final int TRIED_PER_SITE = 3;
@@ -40,6 +45,7 @@ public final class ParentChoice {
   private final Peers peers;
   private List<String> candidates = List.of();
   private long builtRevision = -1;
+  private boolean lags;
   private @Nullable String parent;
   private List<String> standbys = List.of();
   private @Nullable Handover handover;
@@ -85,8 +91,9 @@ public final class ParentChoice {
   }
 
   public void review() {
-    if (builtRevision != ledger.siteMap().revision()) {
+    if (builtRevision != ledger.siteMap().revision() || lags != peers.fitness().lags()) {
       builtRevision = ledger.siteMap().revision();
+      lags = peers.fitness().lags();
       candidates = candidates();
     }
     int rank = parent == null ? -1 : candidates.indexOf(parent);
@@ -186,15 +193,21 @@ public final class ParentChoice {
     List<String> home = layout.serversOf(site);
     int rank = home.contains(address) ? home.indexOf(address) : home.size();
     Set<String> candidates = new LinkedHashSet<>();
-    for (int child = rank; child > 0; child = (child - 1) / FAN_OUT) {
-      candidates.add(home.get((child - 1) / FAN_OUT));
+    for (int child = rank; child > 0; child = parentOf(child)) {
+      candidates.add(home.get(parentOf(child)));
     }
-    candidates.addAll(home.subList(0, rank));
+    // The others pass over a server that lags, so a WAN link of its own would be the site's second.
+    candidates.addAll(lags ? home : home.subList(0, rank));
+    candidates.remove(address);
     ledger
         .siteMap()
         .parentsOf(site)
         .forEach(other -> candidates.addAll(entrances(layout, site, other)));
     return List.copyOf(candidates);
+  }
+
+  private static int parentOf(int rank) {
+    return rank <= ROOTS_CHILDREN ? 0 : 1 + (rank - ROOTS_CHILDREN - 1) / FAN_OUT;
   }
 
   /** Each site tries different servers of another, so that no one server carries every WAN link. */

@@ -68,9 +68,13 @@ final class BusyCluster {
   }
 
   BusyCluster(Shape shape, int retiredRuns, Tuning tuning) {
+    this(shape, retiredRuns, tuning, LAN_DELAY);
+  }
+
+  BusyCluster(Shape shape, int retiredRuns, Tuning tuning, long lanDelay) {
     long wanDelay = shape.wanRoundTripMillis * MILLISECOND / 2;
     Conditions conditions =
-        new Conditions(LAN_DELAY, wanDelay, SYNC_DELAY, APPLY_DELAY, false, 64, true, 0);
+        new Conditions(lanDelay, wanDelay, SYNC_DELAY, APPLY_DELAY, false, 64, true, 0);
     cluster = new Cluster(shape.seed, conditions, tuning, true);
     cluster.world.wires.lengthenWan(
         (from, to) -> shape.regionOf(from) == shape.regionOf(to) ? REGION_DELAY - wanDelay : 0);

@@ -67,6 +67,29 @@ class WanTest {
   }
 
   @Test
+  void aRootThatLagsGivesUpItsWanLinkAndTakesItBack() {
+    BusyCluster sites = new BusyCluster(new BusyCluster.Shape(8, 2, ROUND_TRIP, WRITES, 1), 0);
+    List<Machine> roots = List.of(sites.oldestIn("site0"), sites.oldestIn("site1"));
+    for (Machine root : roots) {
+      sites.spare(root);
+      root.starve(60);
+      assertThat(crossingsAfter(sites, 8 * SECOND)).isLessThan(1.1);
+      root.cure();
+      assertThat(crossingsAfter(sites, 15 * SECOND)).isLessThan(1.1);
+    }
+    sites.cluster.settle();
+  }
+
+  private static double crossingsAfter(BusyCluster sites, long time) {
+    sites.load(time);
+    Meter meter = new Meter(sites.cluster.world);
+    sites.load(2 * SECOND);
+    meter.stop();
+    assertThat(meter.failedWrites()).isZero();
+    return meter.wanCrossingsPerWrite();
+  }
+
+  @Test
   void aClaimThatWaitedForAHealPullsNoBacklogFromTheVoters() {
     cluster.isolate(hospital.site(last.site()));
     for (Machine machine : hospital.site(last.site())) {

@@ -4,6 +4,7 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.SimSession;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,17 @@ class WriteDelayTest {
   @Test
   void aWriteInALargeSiteWaitsForOnePause() {
     assertThat(load(cluster(23, 1, 3000), SECOND).saveMillis(0.99)).isLessThan(12);
+  }
+
+  /**
+   * Six hops in the site, and a sync at the far end. A second level in the tree adds up to four.
+   */
+  @Test
+  void aWriteInALargeSiteTakesNoLongerWayThanByItsRoot() {
+    int hop = 3;
+    BusyCluster.Shape shape = new BusyCluster.Shape(24, 2, 2, 12, 1000, 10, 1);
+    BusyCluster busy = new BusyCluster(shape, 0, Tuning.DEFAULT, hop * MILLISECOND);
+    assertThat(load(busy, SECOND).saveMillis(0.5)).isLessThan(12 + 6 * hop + 3);
   }
 
   /** A sync takes a millisecond here. */
