@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.model.BerHeader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.ValueTest;
+import dev.ratchet.state.change.NameCache;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -92,7 +93,12 @@ public final class Ber {
   }
 
   public static String name(byte[] bytes, int attribute) {
-    return NameCache.text(bytes, attribute);
+    return name(bytes, attribute, NameCache.TEXTS);
+  }
+
+  public static <T> T name(byte[] bytes, int attribute, NameCache<T> meanings) {
+    int name = content(bytes, attribute);
+    return meanings.get(bytes, content(bytes, name), end(bytes, name));
   }
 
   public static boolean anyValue(byte[] bytes, int attribute, ValueTest test) {

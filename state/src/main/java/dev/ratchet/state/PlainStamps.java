@@ -1,7 +1,6 @@
 package dev.ratchet.state;
 
 import dev.ratchet.model.ByteReader;
-import dev.ratchet.state.change.Edit;
 
 /** Reads the stamps of one encoded state without taking its values apart. */
 final class PlainStamps {
@@ -19,8 +18,7 @@ final class PlainStamps {
         links + (row.has(StateCodec.NAMED) ? 1 : 0) + (row.has(StateCodec.MARK_STAMP) ? 1 : 0);
     byte[] bytes = row.bytes();
     for (int at = row.attributesOffset(); at < row.attributesEnd(); at = Ber.end(bytes, at)) {
-      int values = Ber.count(bytes, at);
-      stamps += values > 1 && Edit.perValue(Ber.name(bytes, at)) ? values : 1;
+      stamps += StampReader.countWithoutRuns(bytes, at);
     }
     StampReader reader = new StampReader(bytes, in);
     for (int i = 0; i < stamps; i++) {

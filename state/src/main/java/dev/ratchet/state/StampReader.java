@@ -30,6 +30,12 @@ final class StampReader {
         : seen.get(code - StampWriter.FIRST_SEEN);
   }
 
+  /** How many stamps the attribute at that place has, unless they are runs. */
+  static int countWithoutRuns(byte[] record, int attribute) {
+    int values = Ber.count(record, attribute);
+    return values > 1 && Edit.perValue(Ber.name(record, attribute)) ? values : 1;
+  }
+
   boolean atRuns() {
     return record[in.position()] == StampWriter.RUNS;
   }

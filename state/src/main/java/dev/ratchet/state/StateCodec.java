@@ -6,6 +6,7 @@ import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.state.StampedValues.Element;
 import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.state.change.NameCache;
 import dev.ratchet.state.change.Removals;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -287,11 +288,10 @@ public final class StateCodec {
       state.mark(stamps.read());
     }
     for (int at = row.attributesOffset(); at < row.attributesEnd(); at = Ber.end(record, at)) {
-      if (forSignIn
-          && !SignInAttributes.include(record, at)
-          && !stamps.atRuns()
-          && Ber.count(record, at) == 1) {
-        var _ = stamps.read();
+      if (forSignIn && !SignInAttributes.include(record, at) && !stamps.atRuns()) {
+        for (int left = StampReader.countWithoutRuns(record, at); left > 0; left--) {
+          var _ = stamps.read();
+        }
         continue;
       }
       String name = Ber.name(record, at);

@@ -10,6 +10,7 @@ import dev.ratchet.model.Stamp;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Name;
+import dev.ratchet.state.change.NameCache;
 import dev.ratchet.state.change.Op;
 import java.util.List;
 import java.util.Objects;
@@ -68,6 +69,47 @@ class ShortCutsTest {
       expected[in.position()] &= ~StateCodec.FLAWED;
       assertThat(shared.toArray()).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void stateForASignIn() {
+    for (int round = 0; round < 5000; round++) {
+      EntryState state = bare(round);
+      for (int changes = random.nextInt(12); changes > 0; changes--) {
+        change(state, new Stamp(1 + random.nextInt(3), 3, new RunId(3, changes), 3));
+      }
+      Stamp reset = new Stamp(100 + round, 3, new RunId(4, 4), 3);
+      state.apply(
+          new Op.Modify(20, List.of(new Edit.Replace("userPassword", List.of(value())))), reset);
+
+      assertThat(StateCodec.decodeForSignIn(StateCodec.encode(state)).attribute("userPassword"))
+          .isInstanceOfSatisfying(
+              AttributeState.Whole.class, found -> assertThat(found.stamp()).isEqualTo(reset));
+    }
+  }
+
+  @Test
+  void namesAndTheirOrder() {
+    for (int round = 0; round < 50_000; round++) {
+      String one = name();
+      String other = name();
+      ByteReader in = new ByteReader(new ByteWriter().fixed64(round).text(one).toArray());
+      in.skip(Long.BYTES);
+
+      assertThat(NameCache.text(in)).isEqualTo(one);
+      assertThat(Integer.signum(EntryState.order(one, other)))
+          .isEqualTo(Integer.signum(one.compareToIgnoreCase(other)));
+    }
+  }
+
+  /** Many have the same ends, and differ only between them. */
+  private String name() {
+    StringBuilder name = new StringBuilder("a".repeat(random.nextInt(26)));
+    for (int i = 0; i < 2 && !name.isEmpty(); i++) {
+      name.setCharAt(
+          random.nextInt(name.length()), "AZz_-;0\u0131\u00c9".charAt(random.nextInt(9)));
+    }
+    return name.toString();
   }
 
   private void change(EntryState state, Stamp stamp) {

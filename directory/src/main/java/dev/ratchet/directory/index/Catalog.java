@@ -7,8 +7,9 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.MatchingRule;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
-import dev.ratchet.state.NameCache;
+import dev.ratchet.state.Ber;
 import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.state.change.NameCache;
 import dev.ratchet.store.Database;
 import dev.ratchet.store.Keys;
 import dev.ratchet.store.Sections;
@@ -323,6 +324,6 @@ public final class Catalog {
 
   /** The description of the stored attribute at {@code attribute}, usually from a cache. */
   public Attr attr(byte[] bytes, int attribute) {
-    return attrs.ofAttribute(bytes, attribute);
+    return Ber.name(bytes, attribute, attrs);
   }
 }

@@ -3,6 +3,7 @@ package dev.ratchet.state.change;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Format;
+import dev.ratchet.model.Lists;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.model.Step;
@@ -92,21 +93,21 @@ public final class Payload {
   }
 
   private static int formatOf(List<Op> ops, int least) {
-    if (ops.stream().anyMatch(Payload::needsSixthFormat)) {
+    if (Lists.any(ops, Payload::needsSixthFormat)) {
       return Format.SIXTH;
     }
-    if (ops.stream().anyMatch(Payload::needsFifthFormat)) {
+    if (Lists.any(ops, Payload::needsFifthFormat)) {
       return Format.FIFTH;
     }
-    return least < Format.FOURTH && ops.stream().anyMatch(Payload::needsFourthFormat)
+    return least < Format.FOURTH && Lists.any(ops, Payload::needsFourthFormat)
         ? Format.FOURTH
         : least;
   }
 
   private static boolean needsSixthFormat(Op op) {
     return op instanceof Op.Merge merge
-        ? merge.names().stream().anyMatch(name -> needsSixthFormat(name.edit()))
-        : ChangeSize.editsOf(op).stream().anyMatch(Payload::needsSixthFormat);
+        ? Lists.any(merge.names(), name -> needsSixthFormat(name.edit()))
+        : Lists.any(ChangeSize.editsOf(op), Payload::needsSixthFormat);
   }
 
   private static boolean needsSixthFormat(Edit edit) {
@@ -122,7 +123,7 @@ public final class Payload {
       case Op.HideTree hide -> hide.isListed();
       case Op.HeldName held -> held.event() == Op.HeldName.Event.FIRST_RENAME;
       case Op.Rename rename -> rename.given() != null;
-      case Op.Modify modify -> modify.edits().stream().anyMatch(Payload::needsFifthFormat);
+      case Op.Modify modify -> Lists.any(modify.edits(), Payload::needsFifthFormat);
       default -> false;
     };
   }
@@ -146,8 +147,8 @@ public final class Payload {
   }
 
   private static boolean needsFourthFormat(List<Edit> edits) {
-    return edits.stream()
-        .anyMatch(edit -> edit instanceof Edit.RemovedSpellings || edit instanceof Edit.SeenMoves);
+    return Lists.any(
+        edits, edit -> edit instanceof Edit.RemovedSpellings || edit instanceof Edit.SeenMoves);
   }
 
   /** Takes an operation's entry, and where its bytes lie after the ID. */
@@ -368,14 +369,17 @@ public final class Payload {
 
   private static Edit readEdit(int kind, ByteReader in) {
     return switch (kind) {
-      case REPLACE -> new Edit.Replace(in.text(), in.list(ByteReader::bytes));
+      case REPLACE -> new Edit.Replace(NameCache.text(in), in.list(ByteReader::bytes));
       case VALUE, EARLIER_VALUE ->
-          new Edit.Value(in.text(), in.bytes(), in.flag(), kind == VALUE ? null : in.varLong());
+          new Edit.Value(
+              NameCache.text(in), in.bytes(), in.flag(), kind == VALUE ? null : in.varLong());
       case NAMING_VALUE, KEEPING_NAMING_VALUE ->
-          new Edit.NamingValue(in.text(), in.bytes(), kind != NAMING_VALUE);
-      case CONDENSE -> new Edit.Condense(in.text(), Removals.of(in.bytes()));
-      case RESTATE -> new Edit.Restate(in.text(), in.varLong(), in.list(ByteReader::bytes));
-      case REMOVED_SPELLINGS -> new Edit.RemovedSpellings(in.text(), in.list(ByteReader::fixed64));
+          new Edit.NamingValue(NameCache.text(in), in.bytes(), kind != NAMING_VALUE);
+      case CONDENSE -> new Edit.Condense(NameCache.text(in), Removals.of(in.bytes()));
+      case RESTATE ->
+          new Edit.Restate(NameCache.text(in), in.varLong(), in.list(ByteReader::bytes));
+      case REMOVED_SPELLINGS ->
+          new Edit.RemovedSpellings(NameCache.text(in), in.list(ByteReader::fixed64));
       case SEEN_MOVES -> new Edit.SeenMoves(in.list(ByteReader::varLong));
       case MEMBER, EARLIER_MEMBER ->
           new Edit.Member(

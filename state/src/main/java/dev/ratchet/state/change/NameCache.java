@@ -1,4 +1,4 @@
-package dev.ratchet.state;
+package dev.ratchet.state.change;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Safe for any thread: a race on a slot is harmless, as the elements are immutable.
  */
 public final class NameCache<T> {
-  private static final NameCache<String> TEXTS = new NameCache<>(name -> name);
+  public static final NameCache<String> TEXTS = new NameCache<>(name -> name);
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -41,17 +41,7 @@ public final class NameCache<T> {
     return TEXTS.get(in.array(), start, start + length);
   }
 
-  static String text(byte[] ber, int attribute) {
-    return TEXTS.ofAttribute(ber, attribute);
-  }
-
-  /** For the attribute that begins at that place, in {@link Ber}. */
-  public T ofAttribute(byte[] ber, int attribute) {
-    int name = Ber.content(ber, attribute);
-    return get(ber, Ber.content(ber, name), Ber.end(ber, name));
-  }
-
-  private T get(byte[] bytes, int start, int end) {
+  public T get(byte[] bytes, int start, int end) {
     int length = end - start;
     if (end < Long.BYTES || length == 0 || length > LONGEST_BYTES) {
       return meaning.apply(new String(bytes, start, length, UTF_8));
