@@ -53,6 +53,17 @@ class UpdateTest extends OneClinic {
   }
 
   @Test
+  void aPreReadHasTheMembersBeforeItsWrite() throws Exception {
+    String group = "cn=before," + PEOPLE;
+    admin.add("dn: " + group, "objectClass: groupOfNames", "cn: before", "member: " + user(1));
+    ModifyRequest request =
+        new ModifyRequest(group, new Modification(ModificationType.ADD, "member", user(2)));
+    request.setControls(new PreReadRequestControl("member"));
+    assertThat(PreReadResponseControl.get(admin.modify(request)).getEntry().getAttributes())
+        .containsExactly(new Attribute("member", user(1)));
+  }
+
+  @Test
   void incrementsUnderAnAssertionAndReadsBothSides() throws Exception {
     ModifyRequest request =
         new ModifyRequest(user(1), new Modification(ModificationType.INCREMENT, "gidNumber", "5"));

@@ -16,7 +16,6 @@ import dev.ratchet.state.change.Author;
 import dev.ratchet.state.change.ChangeSize;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.KeptValues;
-import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Op;
 import dev.ratchet.state.change.Payload;
 import dev.ratchet.state.change.Provenance;
@@ -130,7 +129,7 @@ final class Attempt implements Write {
       overwritten = resolved.overwritten(plan);
       kept = resolved.kept(plan);
       if (current != null && job.options().preRead()) {
-        current.pinDerived();
+        current.pinDerived(job.options().readBack());
       }
       if (job.options().postRead() && !(job.update() instanceof ParsedWrite.Delete)) {
         postRead = new PostRead(writer.directory(), job, plan);
@@ -147,12 +146,8 @@ final class Attempt implements Write {
    */
   private boolean needsShownMembers(Entry target, PendingEntry pending) {
     boolean regrouped = pending.lastMemberUsn() > basisUsn;
-    if (job.options().preRead()) {
-      return regrouped
-          || target.derived().stream().anyMatch(attr -> MemberKind.of(attr.name()) != null);
-    }
     return (regrouped && (job.assertion() != null || job.guard().readsMembers()))
-        || PostRead.listsMembers(job.options(), target, regrouped);
+        || ((regrouped || target.row().isGroup()) && job.options().readsBackMembers());
   }
 
   @Override

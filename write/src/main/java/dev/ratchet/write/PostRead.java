@@ -8,14 +8,11 @@ import dev.ratchet.directory.entry.EditedMembers;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
-import dev.ratchet.schema.Types;
 import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.RdnRules;
-import dev.ratchet.write.request.WriteOptions;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * The entry just after a write. The store may hold later edits by the time that the write is saved,
@@ -37,14 +34,6 @@ final class PostRead {
         }
       });
     }
-  }
-
-  /** {@code regrouped} is whether member edits are on their way, which may be its first. */
-  static boolean listsMembers(WriteOptions options, Entry target, boolean regrouped) {
-    return options.postRead()
-        && (regrouped || target.row().isGroup())
-        && Stream.of(Types.MEMBER, Types.UNIQUE_MEMBER, Types.MEMBER_UID)
-            .anyMatch(type -> options.readBack().test(type.attr()));
   }
 
   private static byte[] moved(byte[] member, ParsedWrite.Rename rename) {

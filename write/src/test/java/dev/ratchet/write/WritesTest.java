@@ -16,6 +16,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Op;
+import dev.ratchet.store.RowWatch;
 import dev.ratchet.write.fixture.WritableStore;
 import dev.ratchet.write.request.WriteOptions;
 import dev.ratchet.write.request.WriteResult;
@@ -23,6 +24,8 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -252,6 +255,31 @@ class WritesTest {
     Entry members = server.start(modify(NURSES, join), read).join().postRead();
     server.save(modify(NURSES, "replace: member|member: " + CAT));
     assertThat(server.values(members, "member")).containsExactly(ANN, BOB, "uid=new,o=h");
+  }
+
+  @Test
+  void aPreReadListsMembersOnlyIfItIsToShowThem() {
+    String group = "cn=large,o=h";
+    List<String> members = IntStream.range(0, 200).mapToObj(i -> "uid=m" + i + ",o=h").toList();
+    members.forEach(member -> server.save(person(member)));
+    server.save(
+        "dn: " + group + "|objectClass: groupOfNames|member: " + String.join("|member: ", members));
+    WriteOptions read = new WriteOptions(null, true, false, false, false);
+    Set<Long> rows = ConcurrentHashMap.newKeySet();
+
+    WriteResult quick =
+        ScopedValue.where(RowWatch.CURRENT, rows::add)
+            .call(() ->
+                server
+                    .start(
+                        modify(group, "add: member|member: " + ANN),
+                        read.readingBack(attr -> attr.name().equals("cn")))
+                    .join());
+    Entry whole = server.start(modify(group, "add: member|member: " + BOB), read).join().preRead();
+
+    assertThat(server.values(quick.preRead(), "cn")).containsExactly("large");
+    assertThat(rows).hasSizeBetween(1, 20);
+    assertThat(server.values(whole, "member")).hasSize(201).contains(ANN).doesNotContain(BOB);
   }
 
   @Test

@@ -205,10 +205,17 @@ public final class Entry implements FilterTarget {
     return derived;
   }
 
-  /** Computes the derived attributes now, so that {@link #attribute} gives them as they are now. */
-  public void pinDerived() {
+  /**
+   * Computes the derived attributes now, so that {@link #attribute} gives them as they are now. Of
+   * those that list members, it computes only the wanted ones.
+   */
+  public void pinDerived(Predicate<Attr> wanted) {
     Map<Attr, List<byte[]>> now = new HashMap<>();
-    derived().forEach(attr -> now.put(attr, values(attr)));
+    for (Attr attr : derived()) {
+      if (DerivedAttributes.memberKind(attr) == null || wanted.test(attr)) {
+        now.put(attr, values(attr));
+      }
+    }
     pinned = now;
     var _ = attributes();
   }

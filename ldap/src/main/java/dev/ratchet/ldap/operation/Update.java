@@ -109,7 +109,9 @@ public final class Update {
                   postRead != null,
                   request.has(RequestControl.PERMISSIVE_MODIFY),
                   request.has(RequestControl.TREE_DELETE))
-              .readingBack(attr -> postRead != null && postRead.selects(attr));
+              .readingBack(attr ->
+                  (preRead != null && preRead.selects(attr))
+                      || (postRead != null && postRead.selects(attr)));
       String target = Updates.target(request);
       ParsedWrite write;
       try {

@@ -4,12 +4,14 @@ import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Types;
 import dev.ratchet.state.change.Author;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     time that the write is stamped, it fails with assertionFailed
  * @param names the names by which the write means certain entries, by ID; it fails in the same way
  *     if one no longer has its name
- * @param readBack the attributes that will be read of the post-read
+ * @param readBack the attributes that will be read of the pre-read or the post-read
  * @param sharesNumbers whether the write may give another entry the uidNumber or gidNumber of one
  *     that came from another directory
  * @param needsOwner whether only the cluster's owner may make the write
@@ -87,6 +89,12 @@ public record WriteOptions(
 
   public WriteOptions readingBack(Predicate<Attr> attributes) {
     return with(copy -> copy.readBack = attributes);
+  }
+
+  public boolean readsBackMembers() {
+    return (preRead || postRead)
+        && Stream.of(Types.MEMBER, Types.UNIQUE_MEMBER, Types.MEMBER_UID)
+            .anyMatch(type -> readBack.test(type.attr()));
   }
 
   public WriteOptions sharingNumbers() {
