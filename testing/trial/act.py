@@ -10,6 +10,7 @@ from typing import Any
 from trial.faults import LONGEST_RECOVERY, PROBE_LEAD, Fault, Strike, sleep_until
 from trial.machine import Machine, urls
 from trial.meeting import Meeting
+from trial.plan import Site
 from trial.records import collect_records, pack_away, running_servers
 from trial.report import Report
 from trial.usage import Usage
@@ -20,10 +21,18 @@ class Load:
     seconds: int
     warm_up: int
     writes: float
+    # The sites whose part of the writes is not an even share.
+    writes_at: dict[str, float]
     reads: float
     sessions: int
     heap: str
     uniform: bool
+
+    def writes_of(self, site: Site, loaded: list[Site]) -> float:
+        if site.name in self.writes_at:
+            return self.writes_at[site.name]
+        others = [each for each in loaded if each.name not in self.writes_at]
+        return max(0, self.writes - sum(self.writes_at.values())) / len(others)
 
 
 class Act:
@@ -52,7 +61,8 @@ class Act:
             if self.load:
                 self.count_traffic(self.load)
                 sleep_until(self.measured_from + self.load.seconds)
-        found = {"faults": list(outcomes), "usage": usage.finish()}
+        found: dict[str, Any] = {"faults": list(outcomes), "usage": usage.finish()}
+        found["requests"] = usage.requests
         for program in self.programs:
             program.wait()
         own_file = self.folder / f"machine-{self.machine.number}.json"
@@ -70,7 +80,8 @@ class Act:
         fault = self.faults[index]
         at, record = self.measured_from + fault.second, self.folder / f"fault-{index}"
         try:
-            return {"seconds": Strike(self.machine, fault, at, record).run()}
+            strike = Strike(self.machine, fault, at, record)
+            return {"seconds": strike.run(), **strike.details}
         except (OSError, RuntimeError) as failure:
             return {"seconds": {}, "error": f"machine {self.machine.number}: {failure}"}
 
@@ -83,7 +94,7 @@ class Act:
             if number != self.machine.number:
                 continue
             share = 1 / len(site.client_machines)
-            writes = load.writes / len(loaded) * share
+            writes = load.writes_of(site, loaded) * share
             # Enough that writes of half a second each find a free session.
             sessions = round(max(load.sessions * site.servers * share, writes / 2))
             following = plan.sites[(plan.sites.index(site) + 1) % len(plan.sites)]

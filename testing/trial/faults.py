@@ -69,6 +69,8 @@ class Strike:
         self.targets = fault.servers(machine.plan)
         self.own = processes(machine, self.targets)
         self.probes: list[subprocess.Popen[str]] = []
+        # `began` has the servers whose recovery is timed from after the fault's second.
+        self.details: dict[str, Any] = {"began": {}}
 
     def run(self) -> dict[str, float]:
         """Returns the seconds that each recovery took."""
@@ -113,15 +115,19 @@ class Strike:
 
     def heal(self) -> dict[str, float]:
         probe = None
+        # One server speaks for each other site, since a site shows its changes together.
+        others = {s.site: s for s in self.machine.plan.servers[::-1]}.values()
+        watched = list(dict.fromkeys([*self.targets, *others]))
         if self.machine.reports:
-            # One server speaks for each other site, since a site shows its changes together.
-            others = {s.site: s for s in self.machine.plan.servers[::-1]}.values()
-            watched = list(dict.fromkeys([*self.targets, *others]))
             words = self.machine.bench("time-settle", watched)
-            probe = self.probe([*words, "--start-at", self.at])
+            probe = self.probe([*words, "--start-at", self.at, "--detail"])
         sleep_until(self.at)
         self.cut(set())
-        return {self.fault.targets: outcome(probe)["settled_s"]} if probe else {}
+        if not probe:
+            return {}
+        settled = outcome(probe)
+        self.details["current"] = settled["current_s"]
+        return {server.name: settled[server.url] for server in watched}
 
     def revert(self) -> dict[str, float]:
         for process in self.own:
@@ -139,6 +145,7 @@ class Strike:
         for process in self.own:
             process.restore()
             outage[process] = time.time() - killed[process]
+            self.details["began"][process.server.name] = time.time()
             process.start()
         return {
             process.server.name: seconds_to_save(probe) - outage[process]

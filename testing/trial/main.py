@@ -40,6 +40,7 @@ def run_step(machine: Machine, options: Namespace) -> bool:
             options.seconds,
             options.warm_up,
             options.writes,
+            dict(options.writes_at),
             options.reads,
             options.sessions,
             options.heap,

@@ -62,6 +62,9 @@ class Meeting:
             with suppress(OSError):  # The guest tries again.
                 guest = door.admit(plain)
                 number = int(receive(guest))
+                if number not in self.guests:  # It has come for a later step.
+                    guest.close()
+                    return
                 messages.append(receive(guest))
                 present[number] = guest
 

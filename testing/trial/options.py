@@ -48,6 +48,13 @@ def setting(text: str) -> str:
     return text
 
 
+def rate(text: str) -> tuple[str, float]:
+    found = re.fullmatch(r"(\w+)=(\d+)", text)
+    if not found:
+        raise ArgumentTypeError(f"write '{text}' like north=215")
+    return found[1], float(found[2])
+
+
 def plan_options(step: ArgumentParser) -> None:
     add = step.add_argument
     add("--hosts", required=True, help="a machine's host name, with {} for its number")
@@ -67,6 +74,7 @@ def load_options(step: ArgumentParser) -> None:
     add("--seconds", type=int, default=60, help="after the warm-up")
     add("--warm-up", type=int, default=30, help="checked, but not timed")
     add("--writes", type=float, default=3000, help="a second, shared by the sites")
+    add("--writes-at", type=rate, action="append", default=[], metavar="SITE=WRITES")
     add("--reads", type=float, default=625, help="a second, for each server")
     add("--sessions", type=int, default=24, help="that read, for each server")
     add("--heap", default="2g", help="of each process of clients")

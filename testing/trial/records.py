@@ -1,7 +1,6 @@
 """Brings every machine's recordings and logs to the reporter, and judges them there."""
 
 import json
-import os
 import tarfile
 import time
 from pathlib import Path
@@ -13,6 +12,8 @@ from trial.plan import Server
 from trial.process import ever_started
 
 KEPT_LOG_BYTES = 1 << 20
+# Each waits for a server, so their number does not follow the cores here.
+READERS = 32
 RUNNING = "running.json"
 SMALL_FILES = ["logs/*", "machine-*", "running-*", "seconds-*"]
 
@@ -86,7 +87,7 @@ def check(machine: Machine, remaining: list[Server]) -> bool:
     folder = machine.new_record(int(time.time()), "check")
     say(f"checking {len(servers)} running servers")
     words = [*machine.bench("check", servers), *machine.backlog(), "--json"]
-    words += ["--scan", 2, "--by-unit", "--threads", os.cpu_count(), "--timeout", 120]
+    words += ["--scan", 2, "--by-unit", "--threads", READERS, "--timeout", 120]
     words += machine.out.glob("*/*.rec")
     promises = json.loads(machine.output_of(*words)[1] or "{}").get("promises", [])
     lines = []

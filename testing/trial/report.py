@@ -1,7 +1,6 @@
 """The report on one act, from the records of all machines."""
 
 import json
-import math
 import os
 import re
 import statistics
@@ -9,10 +8,12 @@ import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
+from trial import phases, requests
 from trial.faults import Fault
 from trial.machine import Machine
-from trial.usage import Figures
+from trial.usage import STOLEN, Figures
 
 SHOWN_LINES = 10
 LINE_WIDTH = 240
@@ -105,22 +106,40 @@ class Report:
         if times:
             slowest = ", ".join(f"{name} {s:.1f}" for s, name in times[:-4:-1])
             end = "caught up" if fault.verb == "heal" else "saved a write"
-            median = times[len(times) // 2][0]
-            most = times[math.ceil(0.9 * len(times)) - 1][0]
+            median, most, _ = phases.spread([seconds for seconds, _ in times])
             line += f": {len(times)} {end}, median {median:.1f} s, 90% {most:.1f} s"
             line += f"; slowest {slowest}"
+        for share in shares:
+            if "current" in share:
+                line += f"; with the changes made meanwhile {share['current']:.1f} s"
         self.lines.append(line)
+        self.recoveries(fault, shares)
         if fault.verb == "heal" and times and times[-1][0] > CONVERGES_WITHIN:
             self.fail(f"the heal took over {CONVERGES_WITHIN} s")
         for share in shares:
             if "error" in share:
                 self.fail(share["error"])
 
+    def recoveries(self, fault: Fault, shares: list[dict[str, Any]]) -> None:
+        at = self.measured_from + fault.second
+        found = [
+            phases.Recovery.read(
+                self.folder, server, share["began"].get(server.name, at), seconds
+            )
+            for server in fault.servers(self.machine.plan)
+            for share in shares
+            if (seconds := share["seconds"].get(server.name))
+        ]
+        self.lines += phases.lines(found) if found else []
+
     def usage(self) -> None:
         figures: dict[str, Figures] = defaultdict(dict)
         for machine in self.machines:
             for figure, subjects in machine["usage"].items():
                 figures[figure] |= subjects
+        stolen = {host: each["mean"] for host, each in figures.get(STOLEN, {}).items()}
+        counts = {n: c for each in self.machines for n, c in each["requests"].items()}
+        self.lines += requests.lines(self.machine.plan, counts, stolen)
         self.lines += ["", f"{'':26} {'median':>8} {'highest mean':>12}{'peak':>24}"]
         for figure, subjects in sorted(figures.items()):
             median = statistics.median(each["mean"] for each in subjects.values())

@@ -10,11 +10,23 @@ from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
 
+from trial import requests
+from trial.founding import UNFOLDED
 from trial.machine import Machine
 from trial.process import ServerProcess, ever_started
 
 BUSIEST_THREADS = 10
 THREADS = "cores: "
+RECEIVED = "machine receives, MB/s"
+STOLEN = "machine's time stolen, %"
+# All of a machine's time, by its columns in /proc/stat.
+SHARES = {
+    "machine computes, %": (0, 1),
+    "machine in kernel, %": (2, 5, 6),
+    "machine waits for disk, %": (4,),
+    STOLEN: (7,),
+    "machine idle, %": (3,),
+}
 
 Figures = dict[str, dict[str, float]]
 # By a thread's ID: its name without the number, the seconds that it ran, and those that it waited for a core.
@@ -31,6 +43,7 @@ class Usage(threading.Thread):
         self.samples: dict[str, dict[str, list[float]]] = {}
         self.second: Figures = defaultdict(dict)
         self.threads: dict[int, Threads] = {}
+        self.requests: dict[str, dict[str, requests.Counts]] = {}
         self.first_metrics = {p.server: p.metrics() for p in ever_started(machine)}
 
     def note(self, figure: str, subject: str, value: float) -> None:
@@ -39,15 +52,17 @@ class Usage(threading.Thread):
 
     def run(self) -> None:
         host = self.machine.plan.host(self.machine.number)
+        pids = (process.pid for process in ever_started(self.machine))
+        self.threads = {pid: thread_times(pid) for pid in pids if pid}
         ticks, traffic, sampled = machine_ticks(), machine_traffic(), time.time()
         while not self.done.wait(1):
             seconds, sampled = time.time() - sampled, time.time()
             before, ticks = ticks, machine_ticks()
             spent = [new - old for new, old in zip(ticks, before)]
-            idle, waiting, stolen = (100 * spent[i] / sum(spent) for i in (3, 4, 7))
-            self.note("machine busy, %", host, 100 - idle - waiting - stolen)
-            self.note("machine waits for disk, %", host, waiting)
-            self.note("machine's time stolen, %", host, stolen)
+            for figure, columns in SHARES.items():
+                self.note(
+                    figure, host, 100 * sum(spent[i] for i in columns) / sum(spent)
+                )
             before, traffic = traffic, machine_traffic()
             for way, new, old in zip(("receives", "sends"), traffic, before):
                 self.note(f"machine {way}, MB/s", host, (new - old) / seconds / 1e6)
@@ -57,7 +72,8 @@ class Usage(threading.Thread):
                 with suppress(OSError):  # A fault may end it at any time.
                     self.sample(process, seconds)
             with self.file.open("a") as file:
-                print(json.dumps({"at": round(sampled, 1), **self.second}), file=file)
+                span = {"at": round(sampled, 2), "seconds": round(seconds, 2)}
+                print(json.dumps({**span, **self.second}), file=file)
             self.second.clear()
 
     def sample(self, process: ServerProcess, seconds: float) -> None:
@@ -68,10 +84,8 @@ class Usage(threading.Thread):
         self.note(
             "server's memory, GB", name, resident * os.sysconf("SC_PAGE_SIZE") / 1e9
         )
-        before, now = self.threads.get(pid), thread_times(pid)
+        before, now = self.threads.get(pid, {}), thread_times(pid)
         self.threads[pid] = now
-        if before is None:
-            return
         running: dict[str, float] = defaultdict(float)
         queued = 0.0
         for thread, (kind, ran, waited) in now.items():
@@ -91,12 +105,9 @@ class Usage(threading.Thread):
             self.note("links at the end", name, links)
         restarted = last.get("ratchet_uptime_seconds", 0) < time.time() - self.began - 1
         first = {} if restarted else self.first_metrics.get(process.server, {})
-        stages: dict[str, float] = defaultdict(float)
-        for key, seconds in last.items():
-            if stage := re.match(r'ratchet_ldap_slow_seconds.*stage="(.*?)"', key):
-                stages[stage[1]] += seconds - first.get(key, 0)
-        for stage_name, seconds in stages.items():
-            self.note(f"slow, s: {stage_name}", name, seconds)
+        self.requests[name] = requests.counted(first, last)
+        if unfolded := last.get(UNFOLDED):
+            self.note("unfolded changes, millions", name, unfolded / 1e6)
 
     def finish(self) -> dict[str, Figures]:
         """The mean and the peak of each figure, by server or machine."""
@@ -122,7 +133,7 @@ class Usage(threading.Thread):
 
 def thread_times(pid: int) -> Threads:
     found: Threads = {}
-    for task in Path(f"/proc/{pid}/task").iterdir():
+    for task in Path(f"/proc/{pid}/task").glob("*"):
         with suppress(OSError):
             kind = (task / "comm").read_text().rstrip("-#0123456789\n")
             ran, waited, _ = (task / "schedstat").read_text().split()

@@ -168,6 +168,11 @@ final class Probes {
         description = "Connect now, and count from this time, such as a heal's; fractions count.")
     @Nullable Double startAt;
 
+    @Option(
+        names = "--detail",
+        description = "Give each server's time, and also wait for what was saved meanwhile.")
+    boolean detail;
+
     @Override
     public Integer call() throws IOException {
       LoadTarget target = servers.target();
@@ -181,7 +186,18 @@ final class Probes {
         return output.print(report.failure("settled", "not within " + limit + " s"));
       }
       report.figure("median_server_s", each.stream().sorted().toList().get(each.size() / 2));
-      return output.print(report.figure("settled_s", last));
+      report.figure("settled_s", last);
+      if (detail) {
+        for (int i = 0; i < urls.size(); i++) {
+          report.figure(urls.get(i).toString(), each.get(i));
+        }
+        double more = Settling.seconds(target.dialer(), urls, Duration.ofSeconds(limit));
+        if (Double.isInfinite(more)) {
+          return output.print(report.failure("current", "not within " + limit + " s more"));
+        }
+        report.figure("current_s", last + more);
+      }
+      return output.print(report);
     }
   }
 
