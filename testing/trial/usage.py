@@ -19,6 +19,12 @@ BUSIEST_THREADS = 10
 THREADS = "cores: "
 RECEIVED = "machine receives, MB/s"
 STOLEN = "machine's time stolen, %"
+# The column in /proc/net/dev, and the unit.
+TRAFFIC = {
+    RECEIVED: (0, 1e6),
+    "machine sends, MB/s": (8, 1e6),
+    "machine sends, packets/s": (9, 1),
+}
 # All of a machine's time, by its columns in /proc/stat.
 SHARES = {
     "machine computes, %": (0, 1),
@@ -64,8 +70,8 @@ class Usage(threading.Thread):
                     figure, host, 100 * sum(spent[i] for i in columns) / sum(spent)
                 )
             before, traffic = traffic, machine_traffic()
-            for way, new, old in zip(("receives", "sends"), traffic, before):
-                self.note(f"machine {way}, MB/s", host, (new - old) / seconds / 1e6)
+            for (figure, (_, unit)), new, old in zip(TRAFFIC.items(), traffic, before):
+                self.note(figure, host, (new - old) / seconds / unit)
             disk = shutil.disk_usage(self.machine.work)
             self.note("disk full, %", host, 100 * disk.used / (disk.used + disk.free))
             for process in ever_started(self.machine):
@@ -142,12 +148,12 @@ def thread_times(pid: int) -> Threads:
 
 
 def machine_traffic() -> list[int]:
-    """The bytes received and sent by the busiest interface, since a tunnel's count twice."""
+    """That of the busiest interface, since a tunnel's counts twice."""
     rows = [
         line.split(":")[1].split()
         for line in Path("/proc/net/dev").read_text().splitlines()[2:]
     ]
-    return max(([int(row[0]), int(row[8])] for row in rows), key=sum)
+    return max(([int(row[i]) for i, _ in TRAFFIC.values()] for row in rows), key=sum)
 
 
 def machine_ticks() -> list[int]:
