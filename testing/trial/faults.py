@@ -23,6 +23,7 @@ VERBS = {
     "start": "Start servers again.",
     "pause": "Freeze servers.",
     "resume": "Let frozen servers go on.",
+    "starve": "Run busy loops on servers' cores for 10 s.",
     "cut": "Cut these sites off from the others. Clients still reach all.",
     "heal": "End the cut, and time how long these sites take to catch up.",
 }
@@ -37,6 +38,7 @@ SIGNALS = {
 PROBE_LEAD = 5
 PROBE_JAVA_OPTIONS = "-Xmx256m -XX:-UseZGC -XX:+UseSerialGC -XX:TieredStopAtLevel=1"
 LONGEST_RECOVERY = 300
+STARVED_SECONDS, LOOPS_A_CORE = 10, 4
 
 
 @dataclass(frozen=True)
@@ -95,6 +97,8 @@ class Strike:
         sleep_until(self.at)
         if verb == "cut":
             self.cut({server.site for server in self.targets})
+        if verb == "starve":
+            self.starve()
         for process in self.own:
             if verb == "snapshot":
                 process.take_snapshot()
@@ -103,6 +107,19 @@ class Strike:
             elif verb in SIGNALS:
                 process.signal(SIGNALS[verb])
         return {}
+
+    def starve(self) -> None:
+        """Each loop has a session of its own, since Linux may share the cores out by session."""
+        loop = ["timeout", str(STARVED_SECONDS), "sh", "-c", "while :; do :; done"]
+        loops = [
+            subprocess.Popen(
+                ["taskset", "-c", str(core), *loop], start_new_session=True
+            )
+            for process in self.own
+            for core in process.cores() * LOOPS_A_CORE
+        ]
+        for each in loops:
+            each.wait()
 
     def cut(self, side: set[str]) -> None:
         plan = self.machine.plan

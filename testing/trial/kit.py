@@ -15,12 +15,13 @@ class Kit:
         self.root = root
         self.plan_file = root / "plan.json"
         self.archive = root / "program.tar"
+        self.servers_archive = root / "servers.tar"
         self.password_file = root / "admin-password"
         self.authority = root / "authority" / "ca.crt"
         self.certificate = root / "tls" / "ldap.crt"
         self.key = root / "tls" / "ldap.key"
 
-    def pack(self, plan: Plan, checkout: Path) -> None:
+    def pack(self, plan: Plan, checkout: Path, of_servers: Path | None) -> None:
         """A kit that is packed again keeps its password and authority, and so its cluster."""
         if self.plan_file.exists():
             for server in Plan.read(self.plan_file).with_clones:
@@ -37,15 +38,21 @@ class Kit:
         must(*certify, *sorted(hosts), "--out", self.key.parent)
         # An archive keeps the jar's time, without which the start-up caches are ignored.
         must("tar", "-C", checkout / "build", "-cf", self.archive, "bin", "lib")
+        self.servers_archive.unlink(missing_ok=True)
+        if of_servers:
+            build = of_servers / "build"
+            must("tar", "-C", build, "-cf", self.servers_archive, "bin", "lib")
         plan.write(self.plan_file)
 
-    def unpack(self, work: Path) -> Path:
+    def unpack(self, work: Path, for_servers: bool = False) -> Path:
         """Returns the `ratchet` command. Servers of an earlier build keep their own files."""
-        with self.archive.open("rb") as archive:
+        other = for_servers and self.servers_archive.exists()
+        file = self.servers_archive if other else self.archive
+        with file.open("rb") as archive:
             digest = hashlib.file_digest(archive, "sha256").hexdigest()
         home = work / f"program-{digest[:12]}"
         if not home.exists():
             staged = Path(tempfile.mkdtemp(dir=work))
-            must("tar", "-C", staged, "-xf", self.archive)
+            must("tar", "-C", staged, "-xf", file)
             staged.rename(home)
         return home / "bin" / "ratchet"

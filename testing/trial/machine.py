@@ -35,6 +35,7 @@ class Machine:
         for folder in (self.shared, out):
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.program = kit.unpack(work)
+        self.servers_program = kit.unpack(work, for_servers=True)
 
     @property
     def reports(self) -> bool:
@@ -52,7 +53,8 @@ class Machine:
     def ratchet(
         self, words: Words, java_options: str = "", under: Words = (), **options: Any
     ) -> subprocess.Popen[str]:
-        line = [str(word) for word in (*under, self.program, *words)]
+        program = self.program if words[0] == "bench" else self.servers_program
+        line = [str(word) for word in (*under, program, *words)]
         environment = {**os.environ, "RATCHET_JAVA_OPTS": java_options}
         return subprocess.Popen(line, env=environment, text=True, **options)
 

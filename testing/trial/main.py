@@ -71,6 +71,7 @@ def main() -> None:
                 dict(options.clones),
             ),
             options.checkout,
+            options.servers_from,
         )
         return
     if not kit.plan_file.exists():

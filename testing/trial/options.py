@@ -66,6 +66,7 @@ def plan_options(step: ArgumentParser) -> None:
     add("--reporter", type=int, help="a machine; else the first with clients")
     add("--clones", type=clones, action="append", default=[], metavar="SERVER:MACHINES")
     add("--checkout", type=folder, default=Path(__file__).resolve().parents[2])
+    add("--servers-from", type=folder, help="another built checkout, for the servers")
 
 
 def load_options(step: ArgumentParser) -> None:

@@ -73,7 +73,9 @@ def compare(machine: Machine, patience: int) -> bool:
     servers = running_servers(machine)
     cluster = ["--url", servers[0].console, "--credentials", machine.credentials]
     names = (server.name for server in servers)
+    began = time.time()
     differ, comparison = machine.output_of("verify", *cluster, *names)
+    comparison += f"It took {time.time() - began:.0f} s.\n"
     print(*comparison.splitlines()[-5:], sep="\n")
     (folder / "report.txt").write_text(comparison)
     return not differ
@@ -84,7 +86,8 @@ def check(machine: Machine, remaining: list[Server]) -> bool:
     if not machine.reports:
         return True
     servers = [server for server in running_servers(machine) if server in remaining]
-    folder = machine.new_record(int(time.time()), "check")
+    began = time.time()
+    folder = machine.new_record(int(began), "check")
     say(f"checking {len(servers)} running servers")
     words = [*machine.bench("check", servers), *machine.backlog(), "--json"]
     words += ["--scan", 2, "--by-unit", "--threads", READERS, "--timeout", 120]
@@ -95,6 +98,7 @@ def check(machine: Machine, remaining: list[Server]) -> bool:
         verdict = "kept" if promise["kept"] else f"BROKEN {promise['violations']} times"
         lines.append(f"{promise['promise']:14} {verdict}: {promise['evidence']}")
         lines += (f"    {example}" for example in promise["examples"])
+    lines.append(f"It took {time.time() - began:.0f} s.")
     print(*lines, sep="\n", flush=True)
     (folder / "report.txt").write_text("".join(f"{line}\n" for line in lines))
     return bool(promises) and all(each["kept"] for each in promises)

@@ -6,13 +6,15 @@ import re
 import statistics
 import time
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from trial import phases, requests
 from trial.faults import Fault
-from trial.machine import Machine
+from trial.machine import Machine, urls
+from trial.plan import Server
 from trial.usage import STOLEN, Figures
 
 SHOWN_LINES = 10
@@ -30,11 +32,20 @@ class Report:
         self.machines = [json.loads(file.read_text()) for file in found]
         self.lines = [f"{folder.name}, measured from {utc(measured_from)}Z"]
         self.passed = True
+        self.struck: set[Server] = set()
+        self.stolen = {
+            host: figure["mean"]
+            for each in self.machines
+            for host, figure in each["usage"].get(STOLEN, {}).items()
+        }
 
     def write(self, faults: list[Fault]) -> bool:
         """False after a wrong answer, a needless failure, a late recovery or no record."""
         if absent := len(self.machine.company) - len(self.machines):
             self.fail(f"{absent} machines sent no records")
+        for fault in faults:
+            if fault.verb not in ("cut", "heal"):
+                self.struck.update(fault.servers(self.machine.plan))
         self.clients(faults)
         self.lines.append("")
         for index, fault in enumerate(faults):
@@ -90,14 +101,29 @@ class Report:
             self.fail(f"{failed} requests failed with no fault to explain it")
 
     def site(self, name: str, recordings: list[Path]) -> str:
-        text = self.machine.output_of("bench", "report", "--json", *recordings)[1]
-        figures, line = json.loads(text), f"{name:6}"
-        for kind in ("bare_round_trip", "sign_ins", "writes"):
+        """The clients of servers that were struck, or whose hosts were noisy, count apart too."""
+        servers = self.machine.plan.of_site(name)
+        spared = [server for server in servers if server not in self.struck]
+        quiet = [s for s in spared if self.stolen.get(s.host, 0) < requests.QUIET]
+        parts = {"struck": [server for server in servers if server in self.struck]}
+        parts |= {"spared": spared, "quiet": quiet if quiet != spared else []}
+        lines = [self.timings(name, recordings)]
+        for label, some in parts.items():
+            if 0 < len(some) < len(servers):
+                only = ["--only", urls(some), *recordings]
+                lines.append(self.timings(f"  {len(some)} {label}", only))
+        return "\n".join(lines)
+
+    def timings(self, label: str, words: Sequence[object]) -> str:
+        text = self.machine.output_of("bench", "report", "--json", *words)[1]
+        figures, line = json.loads(text), f"{label:12}"
+        for kind in ("sign_ins", "writes", "bare_round_trip"):
             if row := figures.get(kind):
                 times = (row[f"{key}_ms"] for key in ("p50", "p99", "worst_5s_p99"))
                 line += f" | {kind} {row['failed']}"
                 line += "".join(f" {millis:6.1f}" for millis in times)
-        return f"{line} | saved alone {figures['saved_alone']}"
+        alone = figures["saved_alone"]
+        return f"{line} | saved alone {alone}" if alone else line
 
     def fault(self, index: int, fault: Fault) -> None:
         shares = [machine["faults"][index] for machine in self.machines]
@@ -137,9 +163,8 @@ class Report:
         for machine in self.machines:
             for figure, subjects in machine["usage"].items():
                 figures[figure] |= subjects
-        stolen = {host: each["mean"] for host, each in figures.get(STOLEN, {}).items()}
         counts = {n: c for each in self.machines for n, c in each["requests"].items()}
-        self.lines += requests.lines(self.machine.plan, counts, stolen)
+        self.lines += requests.lines(self.machine.plan, counts, self.stolen)
         self.lines += ["", f"{'':26} {'median':>8} {'highest mean':>12}{'peak':>24}"]
         for figure, subjects in sorted(figures.items()):
             median = statistics.median(each["mean"] for each in subjects.values())

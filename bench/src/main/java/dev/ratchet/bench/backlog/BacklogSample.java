@@ -51,7 +51,9 @@ public final class BacklogSample {
         case COVER -> {}
       }
     }
-    String evidence = "the backlog's last %,d writes, %d of them also by a substring".formatted(count, sample.substrings);
+    String evidence =
+        "the backlog's last %,d writes, %d of them also by a substring"
+            .formatted(count, sample.substrings);
     return new Verdict("First answers", evidence, sample.violations);
   }
 

@@ -53,9 +53,16 @@ final class Recordings {
     @Option(names = "--timeline", description = "Also show each second.")
     boolean timeline;
 
+    @Option(
+        names = "--only",
+        split = ",",
+        paramLabel = "URL",
+        description = "Give just the times of the sign-ins and writes that began on these servers.")
+    List<String> only = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
-      Recording merged = merge(files);
+      Recording merged = only.isEmpty() ? merge(files) : merge(files).timingsOn(only);
       Report report = new Report();
       return output.print((timeline ? report.timeline(merged) : report).load(merged));
     }

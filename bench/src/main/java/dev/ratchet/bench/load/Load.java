@@ -46,7 +46,7 @@ public final class Load implements AutoCloseable {
     for (int i = 0; i < threads; i++) {
       workers.add(new Worker(target, workload, keys, network, i, threads));
     }
-    workers.forEach(worker -> worker.start(startSecond, toSecond));
+    workers.forEach(worker -> worker.start(startSecond, fromSecond, toSecond));
   }
 
   public static Recording run(

@@ -80,6 +80,10 @@ final class Session {
     Objects.requireNonNull(service).send(task, token);
   }
 
+  LDAPURL url() {
+    return url;
+  }
+
   int depth() {
     return pool.stream().depth();
   }

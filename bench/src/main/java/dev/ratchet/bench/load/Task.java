@@ -1,7 +1,9 @@
 package dev.ratchet.bench.load;
 
+import com.unboundid.ldap.sdk.LDAPURL;
 import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.result.Kind;
+import dev.ratchet.bench.result.Recording;
 import dev.ratchet.bench.wire.Link;
 import dev.ratchet.bench.wire.ResponseView;
 import dev.ratchet.client.Outcome;
@@ -22,10 +24,12 @@ abstract class Task implements Link.Reply {
   long answeredMicros;
 
   private final Kind kind;
+  private final LDAPURL firstServer;
 
   Task(Session session, Kind kind) {
     this.session = session;
     this.kind = kind;
+    firstServer = session.url();
     worker = session.worker;
     entries = worker.entries;
   }
@@ -48,6 +52,9 @@ abstract class Task implements Link.Reply {
 
   void time(long endMicros, boolean succeeded) {
     worker.time(kind, dueMicros, endMicros, succeeded);
+    if (worker.recorded && Recording.BY_SERVER.contains(kind)) {
+      worker.timeOn(firstServer, kind, dueMicros, endMicros, succeeded);
+    }
   }
 
   @Override

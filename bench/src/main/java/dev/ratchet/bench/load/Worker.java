@@ -5,6 +5,7 @@ import dev.ratchet.bench.history.Key;
 import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.result.Kind;
 import dev.ratchet.bench.result.Recording;
+import dev.ratchet.bench.result.Series;
 import dev.ratchet.bench.wire.EventLoops;
 import dev.ratchet.bench.wire.Link;
 import dev.ratchet.bench.wire.RequestEncoder;
@@ -48,6 +49,7 @@ final class Worker {
   private final CompletableFuture<Recording> finished = new CompletableFuture<>();
   private final AtomicLong savedWrites = new AtomicLong();
   private final long epochOffsetMicros;
+  private long measuredSecond;
   private long endMicros;
 
   Worker(
@@ -69,7 +71,8 @@ final class Worker {
     workload.streams().forEach(stream -> pools.add(new Pool(this, stream, index, workers)));
   }
 
-  void start(long startSecond, long endSecond) {
+  void start(long startSecond, long measuredSecond, long endSecond) {
+    this.measuredSecond = measuredSecond;
     endAt(endSecond);
     after(0, () -> pools.forEach(pool -> pool.start(Math.max(now(), startSecond * SECOND))));
     after(INSPECTION_MICROS, this::inspect);
@@ -142,6 +145,13 @@ final class Worker {
     if (succeeded && kind == Kind.WRITE) {
       savedWrites.incrementAndGet();
     }
+  }
+
+  /** A histogram for each server and second would take too much memory. */
+  void timeOn(LDAPURL server, Kind kind, long dueMicros, long now, boolean succeeded) {
+    long second = dueMicros / SECOND;
+    long window = second - Math.floorMod(second - measuredSecond, Series.WINDOW_SECONDS);
+    recording.series(kind, server.toString()).at(window).record(now - dueMicros, succeeded);
   }
 
   private void inspect() {

@@ -23,7 +23,7 @@ import java.util.zip.ZipException;
 
 /** A recording as a compressed file. */
 public final class RecordingFile {
-  private static final String HEADER = "ratchet bench recording, format 2";
+  private static final String HEADER = "ratchet bench recording, format 3";
 
   private RecordingFile() {}
 
@@ -42,6 +42,12 @@ public final class RecordingFile {
       }
       for (Kind kind : Kind.values()) {
         recording.series(kind).write(out);
+      }
+      out.writeInt(recording.shares().size());
+      for (var share : recording.shares().entrySet()) {
+        out.writeUTF(share.getKey().kind().name());
+        out.writeUTF(share.getKey().server());
+        share.getValue().write(out);
       }
       write(recording.history(), out);
     }
@@ -62,6 +68,9 @@ public final class RecordingFile {
       }
       for (Kind kind : Kind.values()) {
         recording.series(kind).read(in);
+      }
+      for (int left = in.readInt(); left > 0; left--) {
+        recording.series(Kind.valueOf(in.readUTF()), in.readUTF()).read(in);
       }
       read(recording.history(), in);
     } catch (ZipException | EOFException e) {

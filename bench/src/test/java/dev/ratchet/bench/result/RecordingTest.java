@@ -9,6 +9,7 @@ import dev.ratchet.bench.history.Key;
 import dev.ratchet.bench.history.Rejoin;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +39,21 @@ class RecordingTest {
     assertThat(merged.measured(Kind.WRITE).millisAt(99)).isBetween(1.0, 1.02);
     assertThat(merged.series(Kind.WRITE).worstMillisAt(99, 1_000, 1_060)).isBetween(200.0, 202.0);
     assertThat(new Report().load(merged).json()).contains("\"worst_5s_p99_ms\" : 200.");
+  }
+
+  @Test
+  void aSickServersClientsCanBeCountedApart() throws Exception {
+    Recording recording = steady();
+    recording.series(Kind.WRITE, "sound").at(1_005).record(1_000, true);
+    recording.series(Kind.WRITE, "sick").at(1_005).record(2_000_000, false);
+    RecordingFile.write(recording, directory.resolve("part"));
+    Recording read = new Recording();
+    RecordingFile.readInto(read, directory.resolve("part"));
+
+    Series.Span sound = read.timingsOn(List.of("sound")).measured(Kind.WRITE);
+    assertThat(sound.failed()).isZero();
+    assertThat(sound.millisAt(100)).isBetween(1.0, 1.02);
+    assertThat(read.timingsOn(List.of("sick")).measured(Kind.WRITE).failed()).isEqualTo(1);
   }
 
   @Test
