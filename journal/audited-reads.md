@@ -1,0 +1,34 @@
+# The audit of reads
+
+## The problem
+
+An administrator could read every password hash, and anyone every home address, and the log had only the bind.
+
+## The design
+
+Each request has a `ReadTrail`. The code that writes an attribute into an answer tells it so, and so does the code that takes a filter, a sort or an assertion. The trail alone decides whether a line is owed. `AuditedReadsTest` holds every way over LDAP against every reason, as one table.
+
+These were weighed on paper, and not built:
+
+| Option | Why not |
+|---|---|
+| Judge the request alone | `*` would count as a read of every secret, also for someone who gets none. |
+| Note each call of `ReadAccess.attribute` | An index answers a filter that finds nothing without any such call, and that answer tells something too. The help desk's page uses this way, since it words values itself. |
+| One line for each slice of a long search | A search of 2,000 entries would have no line with its count. |
+| Only a line at the end | A client could read nearly all, and stall until the server dies. So a long search has a `search-begun` line first. |
+
+An answer waits until its line is with the kernel, as a bind's does. These lines stay out of the `.writes` file, since anyone can make them.
+
+## What it costs
+
+`bench speed SEARCH`, 20,000 entries, one server on two cores and the generator on two more, 3 s a run, in turns after one round of warming. The rule names `uid`, so every lookup has a line. Other work shared the cores in the first two rounds. The build before is commit bf57c0ce, which also lacks other changes.
+
+| Lookups a second | Before | No rule | A rule that all match |
+|---|---|---|---|
+| Round 1 | 51,308 | 57,335 | 57,274 |
+| Round 2 | 50,899 | 63,148 | 57,822 |
+| Round 3 | 120,106 | 114,954 | 90,144 |
+
+With no rule, the server's processor time for a lookup was no higher than before in any round. **With the rule, the goal of losing at most 15% was missed in the fastest round, which lost 22%.** The other two lost 0% and 8%, but contention may hide the cost there.
+
+No profile has been taken. Each line spells the filter, decodes the base and builds JSON, and each turn of a network thread makes one more system call.
