@@ -59,6 +59,10 @@ final class LayerUpkeep {
     writer = new BaseWriter(published);
   }
 
+  boolean areMany() {
+    return stack.depth() > MANY_LAYERS;
+  }
+
   /** Merges the newest run that is due and has a wanted size. Returns its bytes, or 0. */
   long merge(LongPredicate wantedBytes, Runnable rest) {
     long room = roomToRewrite();
@@ -94,7 +98,7 @@ final class LayerUpkeep {
               all.contains(layer) && sizeOf(layer).kind() != Tiers.Kind.BUSY
                   ? List.of(layer)
                   : List.of());
-      complete &= stack.depth() <= MANY_LAYERS && !claimed.layers().isEmpty();
+      complete &= !areMany() && !claimed.layers().isEmpty();
       long began = System.nanoTime();
       long[] left = {layer.bytes()};
       work(claimed, run -> left[0] = rewrite(run, rest));
@@ -124,7 +128,7 @@ final class LayerUpkeep {
           newer.layers(),
           () -> {
             Strip strip = Strip.of(run, newer.layers());
-            if (stack.depth() <= MANY_LAYERS && strip.isWorthwhileFor(run)) {
+            if (!areMany() && strip.isWorthwhileFor(run)) {
               bytes[0] = stack.merge(run, commonUsn, strip, rest);
             } else if (run.size() > 1) {
               bytes[0] = stack.merge(run, commonUsn, Strip.NONE, rest);

@@ -40,6 +40,9 @@ public final class Upkeep implements AutoCloseable {
   /** Merges up to this size keep the layers few, and never rest. */
   private static final long NEW_BYTES = 2 * Tiers.SMALL_BYTES;
 
+  /** Many layers make every request dearer, so clients would never leave the time to merge them. */
+  private static final int MOST_REST_AMONG_MANY = 1;
+
   private static final Duration STRIP_INTERVAL = Duration.ofSeconds(30);
 
   /** Outside a lull, strips that gain little take a tenth of a core. */
@@ -114,7 +117,10 @@ public final class Upkeep implements AutoCloseable {
   /** The rest between two spells of a rewrite that begins now. */
   private Runnable inSpareTime() {
     Pace pace = new Pace(0);
-    return () -> pace.rest(spare.rest(SpareTime.Job.REWRITE, System.nanoTime()), 0);
+    return () -> {
+      double rest = spare.rest(SpareTime.Job.REWRITE, System.nanoTime());
+      pace.rest(layers.areMany() ? Math.min(rest, MOST_REST_AMONG_MANY) : rest, 0);
+    };
   }
 
   /** Smaller layers are stripped as they are merged. */
