@@ -70,18 +70,6 @@ public final class Levels {
     return new HeldLayers(large);
   }
 
-  /** Those with a row among so many IDs from one on. Finding out reads no row. */
-  public Levels holdingAny(long fromId, long ids) {
-    List<Level> holding = new ArrayList<>();
-    for (Level level : all) {
-      KeyScan rows = level.rows(fromId);
-      if (rows.next() && Keys.lastNumber(rows.key()) - fromId < ids) {
-        holding.add(level);
-      }
-    }
-    return new Levels(holding, layout);
-  }
-
   /** The largest layer, if there is any, as a sample of all. */
   public Levels largest() {
     return only(layers().max(Comparator.comparingLong(Layer::bytes)).stream().toList());

@@ -7,12 +7,13 @@ import dev.ratchet.store.CachedStore;
 import dev.ratchet.store.Database;
 import dev.ratchet.store.Family;
 import dev.ratchet.store.Ids;
-import dev.ratchet.store.KeyValue;
 import dev.ratchet.store.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The entries that are in the lists of a substring assertion's most telling pieces. */
 public final class GramStream implements IdStream {
@@ -23,6 +24,9 @@ public final class GramStream implements IdStream {
   private static final int MAX_RANGES_A_FETCH = 1024;
 
   private static final int MAX_BYTES_A_FETCH = 32 << 10;
+
+  /** Reading so much of a layer's lists takes about as long as finding their start. */
+  private static final int BYTES_A_SEEK = 1024;
 
   // What checking a candidate and fetching a list cost, in bytes of a list that could be searched.
   private static final int CANDIDATE_COST = 1500;
@@ -44,9 +48,11 @@ public final class GramStream implements IdStream {
     long offered = 1;
     long removed = 1;
 
-    /** It holds while the lists have this version. */
-    long firstRangeInLayers;
+    /** What the layers had for the ranges in [from, end), while the lists had this version. */
+    final Map<Long, byte[]> inLayers = new HashMap<>();
 
+    long from;
+    long end;
     long version = -1;
 
     Piece(byte[] prefix, int bytesARange) {
@@ -138,45 +144,49 @@ public final class GramStream implements IdStream {
     }
   }
 
-  /** It seeks only in the layers that can have the list, which are few. */
   private byte[] list(Piece piece, long range) {
-    ByteWriter out = new ByteWriter();
-    KeyValue.Visitor append = at -> out.raw(at.value()).size() == 0;
-    byte[] key = Keys.posting(piece.prefix, range);
-    byte[] next = Keys.posting(piece.prefix, range + 1);
-    if (range >= firstRangeInLayers(piece)) {
-      var _ =
-          database.above(levels -> {
-            levels
-                .holdingAny(range << Grams.RANGE_BITS, 1 << Grams.RANGE_BITS)
-                .scan(Family.INDEX, key, next, append);
-            return true;
-          });
+    long version = database.layers().pieceVersion();
+    if (version != piece.version || range < piece.from || range >= piece.end) {
+      readLayers(piece, range);
+      piece.version = version;
     }
-    database.base().scan(Family.INDEX, key, next, append);
+    ByteWriter out = new ByteWriter().raw(piece.inLayers.getOrDefault(range, Database.NONE));
+    database
+        .base()
+        .scan(
+            Family.INDEX,
+            Keys.posting(piece.prefix, range),
+            Keys.posting(piece.prefix, range + 1),
+            at -> out.raw(at.value()).size() == 0);
     return out.toArray();
   }
 
-  /** Layers change imported entries everywhere, but mostly list new ones, whose IDs are higher. */
-  private long firstRangeInLayers(Piece piece) {
-    long version = database.layers().pieceVersion();
-    if (version != piece.version) {
-      piece.firstRangeInLayers =
-          database.above(levels -> {
-            long[] first = {Long.MAX_VALUE};
-            levels.scan(
-                Family.INDEX,
-                piece.prefix,
-                Keys.after(piece.prefix),
-                at -> {
-                  first[0] = Keys.lastNumber(at.key());
+  /** Each server's new entries have ranges of their own, too many to seek each in every layer. */
+  private void readLayers(Piece piece, long fromRange) {
+    piece.version = -1;
+    piece.inLayers.clear();
+    piece.from = fromRange;
+    piece.end = Long.MAX_VALUE;
+    long[] room = {(long) BYTES_A_SEEK * database.layers().depth()};
+    var _ =
+        database.above(levels -> {
+          levels.scan(
+              Family.INDEX,
+              Keys.posting(piece.prefix, fromRange),
+              Keys.after(piece.prefix),
+              at -> {
+                long range = Keys.lastNumber(at.key());
+                if (room[0] < 0) {
+                  piece.end = range;
                   return false;
-                });
-            return first[0];
-          });
-      piece.version = version;
-    }
-    return piece.firstRangeInLayers;
+                }
+                byte[] list = at.value();
+                piece.inLayers.put(range, list);
+                room[0] -= Long.BYTES + list.length;
+                return true;
+              });
+          return true;
+        });
   }
 
   private List<Piece> rarestFirst(PieceSizes sizes, Index index, Filter.Substring term) {
