@@ -3,6 +3,7 @@ package dev.ratchet.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,8 @@ class FlushTest {
           CompletableFuture.runAsync(
               () -> {
                 for (int i = 0; !ended.get(); i++) {
-                  writeAndFlush(base, Family.values()[1 + i % 3], i);
+                  writeAndFlush(
+                      base, List.of(Family.ENTRIES, Family.NAMES, Family.INDEX).get(i % 3), i);
                 }
               },
               Thread.ofPlatform().daemon()::start);

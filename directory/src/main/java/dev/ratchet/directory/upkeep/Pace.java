@@ -1,6 +1,7 @@
 package dev.ratchet.directory.upkeep;
 
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 
 /** Keeps background work to a share of one core, by resting in proportion to the work just done. */
 public final class Pace {
@@ -8,10 +9,16 @@ public final class Pace {
   private static final long MAX_WORK_NANOS = 50_000_000;
 
   private final int restPerWork;
+  private final LongConsumer sleep;
   private long startNanos = System.nanoTime();
 
   public Pace(int restPerWork) {
+    this(restPerWork, LockSupport::parkNanos);
+  }
+
+  Pace(int restPerWork, LongConsumer sleep) {
     this.restPerWork = restPerWork;
+    this.sleep = sleep;
   }
 
   public void rest() {
@@ -23,7 +30,7 @@ public final class Pace {
    */
   void rest(double timesWork, long leastNanos) {
     long workNanos = System.nanoTime() - startNanos;
-    LockSupport.parkNanos(
+    sleep.accept(
         Math.max((long) (Math.min(workNanos, MAX_WORK_NANOS) * timesWork), leastNanos - workNanos));
     skipRest();
   }

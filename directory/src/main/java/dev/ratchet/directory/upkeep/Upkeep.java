@@ -114,9 +114,12 @@ public final class Upkeep implements AutoCloseable {
     }
   }
 
-  /** The rest between two spells of a rewrite that begins now. */
+  /**
+   * The rest between two spells of a rewrite that begins now. A close would wait for it, and so
+   * ends it.
+   */
   private Runnable inSpareTime() {
-    Pace pace = new Pace(0);
+    Pace pace = new Pace(0, this::sleep);
     return () -> {
       double rest = spare.rest(SpareTime.Job.REWRITE, System.nanoTime());
       pace.rest(layers.areMany() ? Math.min(rest, MOST_REST_AMONG_MANY) : rest, 0);
