@@ -3,10 +3,13 @@ package dev.ratchet.reconcile.undo;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.EndedMembers;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.entry.ShownEnds;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.GroupEnds;
 import dev.ratchet.state.MemberEnd;
 import dev.ratchet.state.MemberLink;
 import dev.ratchet.state.change.EntryId;
@@ -30,6 +33,7 @@ final class EndUndo {
 
   private final Entry group;
   private final Directory directory;
+  private final GroupEnds stored;
   private final Map<Long, List<MemberEnd>> wanted = new HashMap<>();
   private final Set<MemberEnd> byVoid = new HashSet<>(0);
   private final long nowMillis;
@@ -40,6 +44,7 @@ final class EndUndo {
     group = subject.entry();
     this.directory = directory;
     this.nowMillis = nowMillis;
+    stored = new ShownEnds(new EntryFinder(directory.published())).stored(group);
     if (subject.past().attribute(ENDS.name()) instanceof AttributePast past) {
       past.due().stream()
           .filter(cell -> !cell.isWanted)
@@ -83,15 +88,27 @@ final class EndUndo {
 
   /** The ends of returning members go in their own write, since without them they last for good. */
   List<Mod> withEnds(Mod members) {
-    List<byte[]> ends = new ArrayList<>(0);
-    for (byte[] name : wanted.isEmpty() ? List.<byte[]>of() : members.values()) {
-      if (members.kind() == Mod.Kind.ADD
-          && Dn.parseOrNull(name) instanceof Dn dn
-          && directory.get(dn) instanceof Entry member) {
-        wanted.getOrDefault(member.id(), List.of()).forEach(end -> ends.add(end.value()));
-      }
-    }
+    List<byte[]> ends =
+        (wanted.isEmpty() ? Stream.<Entry>empty() : returning(members))
+            .flatMap(member -> wanted.getOrDefault(member.id(), List.of()).stream())
+            .map(MemberEnd::value)
+            .toList();
     return ends.isEmpty() ? List.of(members) : List.of(members, new Mod(Mod.Kind.ADD, ENDS, ends));
+  }
+
+  /** The version that the write must pass, to take away the ends that its returning members had. */
+  long versionOfOldEnds(Mod members) {
+    return (stored.isEmpty() ? Stream.<Entry>empty() : returning(members))
+        .flatMap(member -> stored.of(member.uuid()).stream())
+        .mapToLong(end -> end.stamp().version())
+        .reduce(0, Math::max);
+  }
+
+  private Stream<Entry> returning(Mod members) {
+    return members.values().stream()
+        .filter(_ -> members.kind() == Mod.Kind.ADD)
+        .flatMap(name -> Stream.ofNullable(Dn.parseOrNull(name)))
+        .flatMap(dn -> Stream.ofNullable(directory.get(dn)));
   }
 
   /** Whether the value is the end of a live entry that is no member now. */

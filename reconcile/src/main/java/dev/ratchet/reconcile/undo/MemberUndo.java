@@ -138,12 +138,15 @@ final class MemberUndo {
     writes.forEach((version, values) ->
         edits.shown(attr, values, present).stream()
             .gather(Gatherers.windowFixed(MEMBERS_A_WRITE))
-            .map(some ->
-                ends.withEnds(new Mod(present ? Mod.Kind.ADD : Mod.Kind.DELETE, attr, some)))
-            .forEach(some ->
-                edits.memberParts.add(
-                    new EntryEdits.Part(
-                        some, Math.max(version, group.version(some.getLast().attr().name()))))));
+            .map(some -> new Mod(present ? Mod.Kind.ADD : Mod.Kind.DELETE, attr, some))
+            .forEach(members -> edits.memberParts.add(part(members, version))));
+  }
+
+  private EntryEdits.Part part(Mod members, long version) {
+    List<Mod> mods = ends.withEnds(members);
+    long seen =
+        Math.max(ends.versionOfOldEnds(members), group.version(mods.getLast().attr().name()));
+    return new EntryEdits.Part(mods, Math.max(version, seen));
   }
 
   /** A void change may have turned a text that was older than its entry into a link. */

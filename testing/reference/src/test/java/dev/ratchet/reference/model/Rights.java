@@ -34,6 +34,13 @@ public final class Rights {
     return view.all(Kind.ACCESS_RULE).stream().map(this::holds).reduce(Truth.NO, Truth::or);
   }
 
+  /** Whether its secrets are kept as those of a role's holder are. */
+  Truth isGuarded() {
+    return view.all(Kind.ACCESS_RULE).stream()
+        .map(rule -> view.reaches(rule, account))
+        .reduce(Truth.NO, Truth::or);
+  }
+
   Truth readsPasswords() {
     return rules("password-reader").map(this::holds).reduce(Truth.NO, Truth::or);
   }

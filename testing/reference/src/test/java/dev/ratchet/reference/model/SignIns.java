@@ -109,7 +109,7 @@ public record SignIns(View view, String account) {
     return isBarred()
         .not()
         .and(hasPolicy().not().or(Truth.MAYBE))
-        .and(new Rights(view, account).holdsRole().not());
+        .and(new Rights(view, account).isGuarded().not());
   }
 
   public Truth isBarred() {
