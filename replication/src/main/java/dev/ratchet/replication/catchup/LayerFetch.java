@@ -48,7 +48,7 @@ final class LayerFetch {
   private static final long NEVER = Long.MAX_VALUE / 2;
 
   /** A chain that carries this many times what a server needs would only hold it up. */
-  private static final int LONG_FETCH_FACTOR = 8;
+  static final int LONG_FETCH_FACTOR = 8;
 
   /** About how long a serving site takes to apply {@code Tuning.healBacklog} single changes. */
   private static final long REPLAY_MILLIS = 3000;

@@ -28,13 +28,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers peers that ask for layers. It supplies one server of each site at a time, and sends the
  * others to that one, so that they form a chain and every link carries the files once. A borrower
- * that lags goes on fetching, but nobody is sent to it.
+ * that lags goes on fetching, but nobody is sent to it. Nor is a mate at its gate that lacks far
+ * less, which is supplied beside it.
  */
 final class LayerSupply {
   private static final int READ_WEIGHT = 1 << 20;
 
-  /** A peer's ask, from its arrival until that peer has the files. */
-  private record Loan(long ticket, long question, @Nullable Position passedOn) {}
+  /**
+   * A peer's ask, from its arrival until that peer has the files.
+   *
+   * @param behind by about how many changes the peer was
+   */
+  private record Loan(long ticket, long question, long behind, @Nullable Position passedOn) {}
 
   private final LocalRun self;
   private final Log log;
@@ -63,8 +68,11 @@ final class LayerSupply {
     ToLongFunction<RunId> heads = origin -> held.getOrDefault(origin, 0L);
     LayerOffer passedOn =
         unapplied.stream().filter(offer -> helps(offer, heads)).findFirst().orElse(null);
-    Loan loan = new Loan(++lastTicket, ask.question(), passedOn == null ? null : passedOn.end());
-    String borrower = borrowerIn(peer.hello().site());
+    long behind = Math.max(0, log.lastUsn() - peer.durableUsn());
+    Loan loan = new Loan(++lastTicket, ask.question(), behind, passedOn == null ? null : passedOn.end());
+    boolean mayOvertake = passedOn == null && peer.isLocal() && !peer.isServing();
+    String borrower =
+        borrowerIn(peer.hello().site(), mayOvertake ? LayerFetch.LONG_FETCH_FACTOR * behind : Long.MAX_VALUE);
     if (!borrower.isEmpty() || (passedOn == null && applier.isInBulk())) {
       peer.send(new LayersBusy(ask.question(), borrower));
     } else if (passedOn != null) {
@@ -158,12 +166,13 @@ final class LayerSupply {
 
   /** The server of this site that is being supplied, or empty. */
   String borrower() {
-    return borrowerIn(self.settings().site());
+    return borrowerIn(self.settings().site(), Long.MAX_VALUE);
   }
 
-  private String borrowerIn(String site) {
-    for (Peer peer : loans.keySet()) {
-      if (peer.isInReach() && !peer.lags() && peer.hello().site().equals(site)) {
+  private String borrowerIn(String site, long mostBehind) {
+    for (Map.Entry<Peer, Loan> each : loans.entrySet()) {
+      Peer peer = each.getKey();
+      if (peer.isInReach() && !peer.lags() && peer.hello().site().equals(site) && each.getValue().behind <= mostBehind) {
         return peer.address();
       }
     }

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Servers that are behind by different amounts start one after another. */
 class StaggeredRejoinTest {
@@ -32,10 +32,10 @@ class StaggeredRejoinTest {
           3_600_000,
           Timing.DEFAULT);
 
-  /** All three sources are taken, and one of them is about to be free. */
+  /** All three sources are taken. With a lead, one of them is about to be free. */
   @ParameterizedTest
-  @ValueSource(ints = {3, 5})
-  void oneThatLacksLittleDoesNotWaitForTheEndOfALongFetch(int early) {
+  @CsvSource({"3, 3", "5, 3", "3, 0"})
+  void oneThatLacksLittleDoesNotWaitForTheEndOfALongFetch(int early, int leadSeconds) {
     BusyCluster hospital = new BusyCluster(new BusyCluster.Shape(7, 1, 0, 200, 1), 0, SMALL);
     Cluster cluster = hospital.cluster;
     List<String> voters = Cluster.status(cluster.world.machines().getFirst()).voters();
@@ -57,7 +57,7 @@ class StaggeredRejoinTest {
     cluster.world.wires.slowFiles(1000);
     late.remove(machines.get(early));
     machines.get(early).start();
-    cluster.run(3 * SECOND);
+    cluster.run(leadSeconds * SECOND);
     late.forEach(Machine::start);
     cluster.run(SECOND / 10);
     near.start();
