@@ -97,6 +97,7 @@ final class RowDecoder {
         switch (step) {
           case Shape.BLOB_ROW -> tokens.blob(Shape.BLOBS, in);
           case Shape.READ_STAMP -> readStamp(in, argument != 0);
+          case Shape.READ_VERSION -> tokens.number(Shape.OTHER_NUMBERS, in);
           case Shape.LITERAL -> shape.skip(argument);
           case Shape.NUMBER -> tokens.number(argument, in);
           case Shape.TEXT_ROW, Shape.RAW, Shape.COUNTED, Shape.VALUE ->
@@ -138,6 +139,11 @@ final class RowDecoder {
           return out.toArray();
         }
         case Shape.READ_STAMP -> stamps.add(tables.readStamp(in, argument != 0));
+        case Shape.READ_VERSION -> {
+          Stamp of = stamps.get(argument);
+          long version = tokens.number(Shape.OTHER_NUMBERS, in);
+          stamps.add(new Stamp(version, of.timeMillis(), of.origin(), of.originUsn()));
+        }
         case Shape.LITERAL -> out.raw(shape.array(), shape.skip(argument), argument);
         case Shape.STAMP -> stamps.get(argument).write(out);
         case Shape.SECONDS_OF_STAMP -> out.varLong(EntryState.secondsOf(stamps.get(argument)));

@@ -1,5 +1,6 @@
 package dev.ratchet.store.layer;
 
+import dev.ratchet.model.Format;
 import com.unboundid.ldap.sdk.RDN;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
@@ -18,7 +19,10 @@ final class RowEncoder {
   /** Readers keep a part's shapes on their heaps, so those count for more than their size. */
   private static final int CHARGE_A_SHAPE_BYTE = 32;
 
+  private static final int STAMPS_COMPARED = 16;
+
   private final PartEncoder part;
+  private final int format;
   private final StateFields fields = new StateFields();
   private final TimeText timeText = new TimeText();
   private final Numbering shapes = new Numbering();
@@ -32,8 +36,9 @@ final class RowEncoder {
   private int valueColumn;
   private int lastValueColumn;
 
-  RowEncoder(PartEncoder part) {
+  RowEncoder(PartEncoder part, int format) {
     this.part = part;
+    this.format = format;
   }
 
   void encode(byte[] row) {
@@ -86,7 +91,13 @@ final class RowEncoder {
     long time = in.varLong();
     int origin = origins.of(in.array(), in.position(), in.position() + 2 * Long.BYTES);
     Stamp stamp = new Stamp(version, time, RunId.read(in), in.varLong());
+    int sibling = format < Format.SIXTH ? -1 : indexOfSameChange(stamp);
     stamps.add(stamp);
+    if (sibling >= 0) {
+      step(Shape.READ_VERSION, sibling);
+      part.number(Shape.OTHER_NUMBERS, version);
+      return;
+    }
     step(Shape.READ_STAMP, version == time ? 0 : 1);
     part.number(Shape.ORIGINS, origin);
     part.number(Shape.FIRST_USNS + origin, stamp.originUsn());
@@ -94,6 +105,19 @@ final class RowEncoder {
     if (version != time) {
       part.number(Shape.VERSION_LEADS, version - time);
     }
+  }
+
+  /** Only among the first few, since a row may have thousands. */
+  private int indexOfSameChange(Stamp stamp) {
+    for (int i = 0; i < Math.min(stamps.size(), STAMPS_COMPARED); i++) {
+      Stamp earlier = stamps.get(i);
+      if (earlier.originUsn() == stamp.originUsn()
+          && earlier.timeMillis() == stamp.timeMillis()
+          && earlier.origin().equals(stamp.origin())) {
+        return i;
+      }
+    }
+    return -1;
   }
 
   private void encodeField(StateFields.Kind kind, ByteReader in, int end) {

@@ -51,6 +51,12 @@ final class Shape {
   /** Writes the attributes, after their length. */
   static final int END_OF_ATTRIBUTES = 14;
 
+  /**
+   * From format 6: reads a stamp that differs from that earlier one only in its version. Every
+   * password reset has one, for the lock that it restates.
+   */
+  static final int READ_VERSION = 15;
+
   // The columns of numbers. Each origin has one for its USNs.
   static final int SHAPES = 0;
   static final int BLOBS = 1;

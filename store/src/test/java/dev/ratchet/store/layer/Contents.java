@@ -3,6 +3,7 @@ package dev.ratchet.store.layer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.state.EntryState;
@@ -119,7 +120,8 @@ final class Contents {
 
   private Edit edit(long time) {
     String attribute = ATTRIBUTES.get(random.nextInt(ATTRIBUTES.size()));
-    return switch (random.nextInt(7)) {
+    return switch (random.nextInt(8)) {
+      case 5 -> new Edit.Restate(attribute, random.nextInt(1, 4), List.of());
       case 0 -> new Edit.Value("objectClass", text(), true);
       case 1 -> new Edit.Value(attribute, text(), random.nextBoolean());
       case 2 -> new Edit.Replace(attribute, List.of());
@@ -138,7 +140,7 @@ final class Contents {
   }
 
   int write(Path file) throws IOException {
-    try (LayerWriter writer = new LayerWriter(file)) {
+    try (LayerWriter writer = new LayerWriter(file, Format.NEWEST)) {
       rows.forEach(writer::row);
       sections.forEach((name, keys) -> {
         writer.section(name);

@@ -3,6 +3,7 @@ package dev.ratchet.store.layer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.state.EntryState;
@@ -45,6 +46,32 @@ class LayerFileTest {
       contents.checkScans(layer);
       contents.checkSeeks(layer);
     }
+  }
+
+  @Test
+  void aStampThatDiffersOnlyInItsVersionIsFreeFromTheSixthFormatOn() throws IOException {
+    long without = bytesOfResets(Format.FIFTH, List.of());
+    List<Edit> lock = List.of(new Edit.Restate("pwdAccountLockedTime", 1, List.of()));
+
+    assertThat(bytesOfResets(Format.FIFTH, lock)).isGreaterThan(without * 3 / 2);
+    assertThat(bytesOfResets(Format.SIXTH, lock)).isLessThan(without + 100);
+  }
+
+  private long bytesOfResets(int format, List<Edit> more) throws IOException {
+    Path file = folder.resolve(format + "-" + more.size());
+    List<Edit> edits = new ArrayList<>(more);
+    edits.add(new Edit.Replace("description", List.of(new byte[] {'x'})));
+    Random random = new Random(1);
+    try (LayerWriter writer = new LayerWriter(file, format)) {
+      for (int id = 1; id <= 1000; id++) {
+        long time = 1_800_000_000_000L + random.nextInt(1 << 22);
+        EntryState state = new EntryState();
+        state.apply(new Op.Modify(id, edits), new Stamp(time, time, new RunId(1, 1), id));
+        writer.row(id, StateCodec.encode(state));
+      }
+      writer.finish(new byte[0]);
+    }
+    return Files.size(file);
   }
 
   @Test
@@ -101,7 +128,7 @@ class LayerFileTest {
 
   @Test
   void aLayerThatIsNotFinishedLeavesNoFile() throws IOException {
-    try (LayerWriter writer = new LayerWriter(folder.resolve("layer"))) {
+    try (LayerWriter writer = new LayerWriter(folder.resolve("layer"), Format.NEWEST)) {
       writer.row(2, new byte[1]);
       assertThatThrownBy(() -> writer.row(2, new byte[1])).hasMessageContaining("in order");
     }
