@@ -36,8 +36,8 @@ public final class FileLink implements AutoCloseable {
   private static final int LOCAL_PIECE_BYTES = 256 << 10;
   private static final int WAN_PIECE_BYTES = 64 << 10;
 
-  /** Keeps 1 Gbit/s busy while a thread at either end waits 30 ms for a core. */
-  private static final int LOCAL_WINDOW_BYTES = 4 << 20;
+  /** Keeps 1 Gbit/s busy while a thread at either end waits a quarter of a second. */
+  private static final int LOCAL_WINDOW_BYTES = 32 << 20;
 
   /**
    * A line's queue delays every piece, and a thread that waits for a core only some. So the WAN's
