@@ -292,10 +292,12 @@ final class Run implements Host {
               : "looking for a server to copy from among " + String.join(", ", seeds));
     }
     handle = new Handle(made, events, server.token(), () -> restart(TOKEN_CHANGED));
-    opened.directory().ifPresent(it -> {
- it.published().knowsTime = made::knowsTime;
- it.published().layers().folder().format = made::format;
-});
+    opened
+        .directory()
+        .ifPresent(it -> {
+          it.published().knowsTime = made::knowsTime;
+          it.published().layers().folder().format = made::format;
+        });
     server.opened(made);
     DiskWarmer.start(server, this, opened, peers.get());
     return made;

@@ -1,6 +1,5 @@
 package dev.ratchet.store;
 
-import java.util.function.IntSupplier;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.MalformedException;
@@ -16,6 +15,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -52,14 +52,17 @@ public final class LayerFolder {
 
   /** Seals levels as a layer with all their keys. */
   Layer write(List<MergeSource> levels, LayerHead head, LayerList.Place place) {
-    return base.call(() -> new Layer(this, new LayerMerge(levels, base).write(head, place, false, format.getAsInt())));
+    return base.call(() ->
+        new Layer(this, new LayerMerge(levels, base).write(head, place, false, format.getAsInt())));
   }
 
   /** The same for a layer whose rows all get the USN and time of its place. */
   Layer writeUndated(List<MergeSource> levels) {
     return base.call(() ->
         new Layer(
-            this, new LayerMerge(levels, base).write(LayerHead.EMPTY, LayerList.Place.NONE, true, format.getAsInt())));
+            this,
+            new LayerMerge(levels, base)
+                .write(LayerHead.EMPTY, LayerList.Place.NONE, true, format.getAsInt())));
   }
 
   Layer merge(

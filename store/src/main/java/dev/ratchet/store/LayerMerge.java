@@ -60,7 +60,8 @@ final class LayerMerge {
     this.base = base;
   }
 
-  LayerList.Item write(LayerHead head, LayerList.Place place, boolean folded, int format) throws IOException {
+  LayerList.Item write(LayerHead head, LayerList.Place place, boolean folded, int format)
+      throws IOException {
     Path sharedFile = base.directory().resolve(name + LayerList.SUFFIX);
     Path datesFile = base.directory().resolve(name + ".dates" + LayerList.SUFFIX);
     try (LayerWriter shared = new LayerWriter(sharedFile, format);

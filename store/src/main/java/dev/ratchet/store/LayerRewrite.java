@@ -1,8 +1,8 @@
 package dev.ratchet.store;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.LayerHead;
 import dev.ratchet.state.Arrival;
 import dev.ratchet.state.Row;

@@ -69,10 +69,13 @@ final class LayerSupply {
     LayerOffer passedOn =
         unapplied.stream().filter(offer -> helps(offer, heads)).findFirst().orElse(null);
     long behind = Math.max(0, log.lastUsn() - peer.durableUsn());
-    Loan loan = new Loan(++lastTicket, ask.question(), behind, passedOn == null ? null : passedOn.end());
+    Loan loan =
+        new Loan(++lastTicket, ask.question(), behind, passedOn == null ? null : passedOn.end());
     boolean mayOvertake = passedOn == null && peer.isLocal() && !peer.isServing();
     String borrower =
-        borrowerIn(peer.hello().site(), mayOvertake ? LayerFetch.LONG_FETCH_FACTOR * behind : Long.MAX_VALUE);
+        borrowerIn(
+            peer.hello().site(),
+            mayOvertake ? LayerFetch.LONG_FETCH_FACTOR * behind : Long.MAX_VALUE);
     if (!borrower.isEmpty() || (passedOn == null && applier.isInBulk())) {
       peer.send(new LayersBusy(ask.question(), borrower));
     } else if (passedOn != null) {
@@ -172,7 +175,10 @@ final class LayerSupply {
   private String borrowerIn(String site, long mostBehind) {
     for (Map.Entry<Peer, Loan> each : loans.entrySet()) {
       Peer peer = each.getKey();
-      if (peer.isInReach() && !peer.lags() && peer.hello().site().equals(site) && each.getValue().behind <= mostBehind) {
+      if (peer.isInReach()
+          && !peer.lags()
+          && peer.hello().site().equals(site)
+          && each.getValue().behind <= mostBehind) {
         return peer.address();
       }
     }

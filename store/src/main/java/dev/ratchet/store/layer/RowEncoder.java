@@ -1,9 +1,9 @@
 package dev.ratchet.store.layer;
 
-import dev.ratchet.model.Format;
 import com.unboundid.ldap.sdk.RDN;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.state.EntryState;
