@@ -347,7 +347,7 @@ class ArchiveTest {
   void aBackupThatNoPieceNamesIsPassedOver() throws IOException {
     write(0);
     read(0);
-    recording.startNextBackup();
+    recording.startNextBackup(Start.Cause.NEXT_BACKUP);
     folder.addBackup(recording.started().number(), cluster.now, out -> out.write(1));
     assertThat(restore(null).writes).hasSize(1);
     crash();
@@ -371,6 +371,25 @@ class ArchiveTest {
     assertThat(files(".changes").getFirst().getFileName().toString())
         .doesNotStartWith("000000000001");
     assertThat(restore(cluster.now - DAY.toMillis()).writes).hasSize(4);
+  }
+
+  @Test
+  void manyChangesBringABackupWhichIsKeptWhileItIsRecent() throws IOException {
+    Backups backups = new Backups(cluster, folder, recording, new Archiver.Terms(DAY, DAY));
+    assertThat(backups.turn(cluster.sources(""))).isEmpty();
+    cluster.writeNoise(9 << 20);
+    read(0);
+    assertThat(backups.turn(cluster.sources(""))).isPresent();
+    assertThat(backups.turn(cluster.sources(""))).isEmpty();
+    Stamp early = write(0);
+    for (int i = 0; i < 5; i++) {
+      read(0);
+      recording.startNextBackup(Start.Cause.MANY_CHANGES);
+      backups.turn(cluster.sources("")).orElseThrow();
+      write(0);
+    }
+    assertThat(files(".backup")).hasSize(4);
+    assertThat(restore(early.timeMillis() + 1).writes).hasSize(2).contains(early);
   }
 
   private List<Path> files(String... endings) throws IOException {

@@ -20,6 +20,7 @@ import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.state.change.Author;
+import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.KeptValues;
 import dev.ratchet.state.change.Op;
 import dev.ratchet.state.change.Payload;
@@ -35,6 +36,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -115,6 +117,17 @@ final class MockCluster implements Servers {
         originate(node, date, false, Payload.encode(List.of(new Op.Delete(now, 1L)), provenance));
     writes.add(new Write(stamp, now, seen.stream().map(Change::stamp).collect(Collectors.toSet())));
     return stamp;
+  }
+
+  void writeNoise(int bytes) {
+    byte[] noise = new byte[bytes];
+    new Random(1).nextBytes(noise);
+    originate(
+        nodes.getFirst(),
+        ++now,
+        false,
+        Payload.encode(
+            List.of(new Op.Modify(1, List.of(new Edit.Replace("jpegPhoto", List.of(noise)))))));
   }
 
   /** Its date is far off, as that of a server which does not know the time yet may be. */

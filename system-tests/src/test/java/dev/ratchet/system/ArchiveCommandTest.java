@@ -50,7 +50,11 @@ class ArchiveCommandTest {
     cluster.modify("s0", People.add("ann") + People.add("bob") + People.add("leaver")).ok();
     startTheArchive(folder, key);
     cluster.ratchet("archive", folder).failsWith("another archive is running");
+    String noArchive = "ratchet_archive_in_step_timestamp_seconds 0";
+    Cluster.eventually(() -> assertThat(cluster.metrics("s1")).doesNotContain(noArchive));
     killTheArchive();
+    cluster.ratchet("archive", "--retire").ok();
+    cluster.awaitMetric("s1", noArchive);
     cluster.modify("s1", People.delete("leaver") + People.add("cat")).ok();
     Instant moment = Instant.now().plusMillis(1);
     Cluster.eventually(() -> assertThat(Instant.now()).isAfter(moment));

@@ -25,9 +25,8 @@ public record Piece(
     BitSet pools,
     @Nullable Start start,
     @Nullable Base base) {
-  /** Whether the changes from here on do not follow those before. */
   public boolean breaks() {
-    return start != null && start.cause() != Start.Cause.NEXT_BACKUP;
+    return start != null && start.cause().breaks();
   }
 
   static Piece read(ByteReader in) {

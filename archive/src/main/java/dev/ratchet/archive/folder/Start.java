@@ -16,14 +16,22 @@ public record Start(
     Cause cause, String cluster, Timeline timeline, long lostMillis, long gapMillis) {
   /** The order is part of the format. */
   public enum Cause {
-    /** Only with this do the changes go on from those before. */
     NEXT_BACKUP,
     /** The archive is new, or an operator has given up writes. */
     NEW_TIMELINE,
     /** No server had the next changes in its journal, or the archive's own files were damaged. */
     GAP,
     /** The cluster lacks writes that the archive has, and no operator has said so. */
-    LOSS
+    LOSS,
+    /**
+     * The changes since the last backup would slow a restore. Its backup is kept only for a while.
+     */
+    MANY_CHANGES;
+
+    /** Whether the changes from here on do not follow those before. */
+    public boolean breaks() {
+      return this != NEXT_BACKUP && this != MANY_CHANGES;
+    }
   }
 
   private static final List<Cause> CAUSES = List.of(Cause.values());

@@ -2,6 +2,9 @@ package dev.ratchet.archive.follow;
 
 import dev.ratchet.archive.folder.ArchiveFolder;
 import dev.ratchet.archive.folder.Base;
+import dev.ratchet.archive.folder.Listing;
+import dev.ratchet.archive.folder.PieceReader;
+import dev.ratchet.archive.folder.Start;
 import dev.ratchet.archive.wire.Source;
 import dev.ratchet.archive.wire.Standing;
 import dev.ratchet.platform.Wording;
@@ -16,6 +19,19 @@ import java.util.Optional;
 
 /** Takes the backup that each start needs, marks the next start, and drops what is too old. */
 public final class Backups {
+  /**
+   * A byte of changes takes about as long to restore as so many of a backup. See
+   * journal/archive.md.
+   */
+  private static final int BACKUP_BYTES_A_CHANGE_BYTE = 10;
+
+  private static final long FEW_CHANGE_BYTES = 8 << 20;
+
+  /**
+   * Most restores are to a recent moment. Older ones only take longer without their extra backups.
+   */
+  private static final int NEWEST_KEPT = 3;
+
   private final Servers servers;
   private final ArchiveFolder folder;
   private final Recording recording;
@@ -31,30 +47,60 @@ public final class Backups {
   /** Returns the backup that it has taken, if one was due. */
   public Optional<Base> turn(List<Source> sources) throws IOException {
     if (recording.base() instanceof Base last) {
-      if (recording.millis() - last.millis() < terms.backupEvery().toMillis()
-          && !recording.timeWentBack()) {
+      if (recording.millis() - last.millis() >= terms.backupEvery().toMillis()
+          || recording.timeWentBack()) {
+        recording.startNextBackup(Start.Cause.NEXT_BACKUP);
+      } else if (recording.changeBytes()
+          > Math.max(FEW_CHANGE_BYTES, last.bytes() / BACKUP_BYTES_A_CHANGE_BYTE)) {
+        recording.startNextBackup(Start.Cause.MANY_CHANGES);
+      } else {
         return Optional.empty();
       }
-      recording.startNextBackup();
     }
     Recording.Started started = Objects.requireNonNull(recording.started());
     List<String> troubles = new ArrayList<>();
     for (Source server :
         sources.stream().sorted(Comparator.comparing(each -> !each.keepsHistory())).toList()) {
+      Base taken;
       try {
-        Base taken = take(server.url(), started);
-        if (!recording.finish(taken)) {
-          return Optional.empty();
-        }
-        // One wrong clock must not empty the folder.
-        recording.dropBefore(
-            Math.min(taken.millis(), System.currentTimeMillis()) - terms.keep().toMillis());
-        return Optional.of(taken);
+        taken = take(server.url(), started);
       } catch (IOException e) {
         troubles.add(server.name() + ": " + e.getMessage());
+        continue;
       }
+      if (!recording.finish(taken)) {
+        return Optional.empty();
+      }
+      // One wrong clock must not empty the folder.
+      recording.dropBefore(
+          Math.min(taken.millis(), System.currentTimeMillis()) - terms.keep().toMillis());
+      thinOut();
+      return Optional.of(taken);
     }
     throw new IOException(Wording.some(troubles));
+  }
+
+  private void thinOut() throws IOException {
+    Listing listing = folder.list();
+    List<Base> bases = listing.bases();
+    Base kept = bases.getFirst();
+    for (int i = 1; i < bases.size() - NEWEST_KEPT; i++) {
+      if (bases.get(i + 1).millis() - kept.millis() <= terms.backupEvery().toMillis()
+          && isExtra(bases.get(i), listing)) {
+        folder.delete(bases.get(i));
+      } else {
+        kept = bases.get(i);
+      }
+    }
+  }
+
+  private static boolean isExtra(Base base, Listing listing) throws IOException {
+    try (PieceReader pieces = new PieceReader(listing, base.start())) {
+      return pieces.next().piece().start() instanceof Start start
+          && start.cause() == Start.Cause.MANY_CHANGES;
+    } catch (PieceReader.Flaw unknown) {
+      return false;
+    }
   }
 
   private Base take(String url, Recording.Started started) throws IOException {

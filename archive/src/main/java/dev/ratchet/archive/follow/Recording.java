@@ -48,6 +48,7 @@ public final class Recording {
   /** Rises when the heads begin anew, which outdates every place in a server's journal. */
   private long line;
 
+  private long changeBytes;
   private long millis;
   private long inStepMillis;
   private boolean wentBack;
@@ -97,6 +98,7 @@ public final class Recording {
     if (piece.start() instanceof Start start) {
       note(stored.number(), start, piece.heads());
     }
+    changeBytes += stored.bodyBytes();
     heads.raise(piece.heads());
     pools.or(piece.pools());
     millis = piece.millis();
@@ -115,7 +117,8 @@ public final class Recording {
   private void note(long number, Start start, List<Position> all) {
     started = new Started(number, start, all);
     base = null;
-    if (start.cause() != Start.Cause.NEXT_BACKUP) {
+    changeBytes = 0;
+    if (start.cause().breaks()) {
       heads = new Heads(all);
       bySite.clear();
       restorable = false;
@@ -144,16 +147,11 @@ public final class Recording {
   }
 
   /** Marks the place for the next backup. */
-  public synchronized void startNextBackup() throws IOException {
+  public synchronized void startNextBackup(Start.Cause cause) throws IOException {
     seal();
     Start last = Objects.requireNonNull(started).start;
     start(
-        new Start(
-            Start.Cause.NEXT_BACKUP,
-            last.cluster(),
-            last.timeline(),
-            last.lostMillis(),
-            last.gapMillis()),
+        new Start(cause, last.cluster(), last.timeline(), last.lostMillis(), last.gapMillis()),
         heads.all());
   }
 
@@ -186,6 +184,7 @@ public final class Recording {
       return false;
     }
     changes.add(fresh);
+    changeBytes += fresh.packedBytes();
     moved.raise(fresh.heads());
     for (Change control : fresh.controls()) {
       if (Control.decode(control.payload()) instanceof Control.Claim claim) {
@@ -277,6 +276,11 @@ public final class Recording {
   /** The last start's backup, or null while it is owed. */
   public synchronized @Nullable Base base() {
     return base;
+  }
+
+  /** The size of the changes since the last start. */
+  public synchronized long changeBytes() {
+    return changeBytes;
   }
 
   /** Whether the newest changes have a backup to be applied to. */

@@ -110,10 +110,6 @@ public final class Undone {
             (old, next) -> old.millis > next.millis ? old : next);
   }
 
-  public boolean isEmpty() {
-    return deeds.isEmpty();
-  }
-
   /** One line for each that concerns an entry of the restored directory, the oldest first. */
   public List<String> lines(Directory restored) {
     return deeds.values().stream()

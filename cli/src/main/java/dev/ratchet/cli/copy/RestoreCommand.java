@@ -82,7 +82,7 @@ public final class RestoreCommand implements Callable<Integer> {
         time = past.unpack(backup, partial, later);
         // Before 0.4.0, a server backed up its damage too.
         Verification.ofStore(DataDirectory.entriesOf(DataDirectory.stateIn(partial)));
-        undone = linesOf(later, partial, scratch);
+        undone = past.isArchive() ? applyChanges(partial, later) : List.of();
         Config server =
             (whole || data == null) && Files.exists(config) ? Config.load(config) : null;
         FoundingTicket ticket =
@@ -118,11 +118,13 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static List<String> linesOf(Undone later, Path data, Path scratch) throws IOException {
-    if (later.isEmpty()) {
-      return List.of();
-    }
-    try (StoredEntries entries = StoredEntries.open(data, scratch)) {
+  /** Otherwise every server that copies this one would apply them too. Returns what is undone. */
+  private static List<String> applyChanges(Path data, Undone later) throws IOException {
+    try (StoredEntries entries = StoredEntries.inPlace(data)) {
+      if (!entries.isWhole()) {
+        throw new IOException("the archive's backup is damaged: its journal is not whole");
+      }
+      entries.directory().flush();
       return later.lines(entries.directory());
     }
   }

@@ -3,7 +3,6 @@ package dev.ratchet.transfer.backup;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.JournalTail;
-import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.replication.record.Mount;
 import dev.ratchet.store.StoreCopy;
@@ -11,17 +10,20 @@ import dev.ratchet.store.StoreSettings;
 import dev.ratchet.transfer.storage.Storage;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 
 /** The entries in files that no server is using: a stopped server's, or an unpacked backup. */
 public final class StoredEntries implements AutoCloseable {
   private static final long CACHE_BYTES = 128 << 20;
-  private static final long STEP_BYTES = 4 << 20;
+
+  private record Pending(CompletableFuture<Long> applied, int weight) {}
 
   private final Directory directory;
-  private final List<Change> step = new ArrayList<>();
-  private long stepBytes;
+  private final Deque<Pending> pending = new ArrayDeque<>();
+  private long pendingWeight;
+  private long givenUsn;
   private boolean whole = true;
 
   private StoredEntries(Path entries) throws IOException {
@@ -45,7 +47,17 @@ public final class StoredEntries implements AutoCloseable {
     }
     Path copy = scratch.resolve("replayed");
     StoreCopy.borrow(original, copy);
-    StoredEntries entries = new StoredEntries(copy);
+    return replayed(copy, state);
+  }
+
+  /** The same in the data directory's own store, so that its server need not apply them. */
+  public static StoredEntries inPlace(Path data) throws IOException {
+    Path state = DataDirectory.stateIn(data);
+    return replayed(DataDirectory.entriesOf(state), state);
+  }
+
+  private static StoredEntries replayed(Path store, Path state) throws IOException {
+    StoredEntries entries = new StoredEntries(store);
     try {
       entries.replay(state);
       return entries;
@@ -58,35 +70,38 @@ public final class StoredEntries implements AutoCloseable {
   private void replay(Path state) throws IOException {
     long leastUsn = Math.max(directory.servedUsn(), directory.reachedUsn());
     JournalTail tail = new JournalTail(state, directory.appliedUsn());
+    givenUsn = directory.appliedUsn();
     tail.forEach(this::take);
-    applyStep();
+    applyAll();
     whole = tail.isWhole() && directory.appliedUsn() >= leastUsn;
   }
 
   private void take(ChangeBlock block) {
+    long firstUsn = givenUsn + 1;
+    givenUsn += block.count();
     if (block instanceof Mount mount) {
-      applyStep();
-      long usn = directory.appliedUsn();
-      directory
-          .layers()
-          .mount(Storage.incoming(mount.layers()), usn + 1, usn + mount.count())
-          .join();
+      applyAll();
+      directory.layers().mount(Storage.incoming(mount.layers()), firstUsn, givenUsn).join();
       return;
     }
-    step.addAll(block.changes());
-    stepBytes += block.weight();
-    if (stepBytes >= STEP_BYTES) {
-      applyStep();
+    pending.add(new Pending(directory.bulk().add(firstUsn, block), block.weight()));
+    pendingWeight += block.weight();
+    while (pendingWeight > directory.bulk().window()) {
+      awaitOldest();
     }
   }
 
-  private void applyStep() {
-    if (step.isEmpty()) {
-      return;
+  private void applyAll() {
+    directory.bulk().endPortion();
+    while (!pending.isEmpty()) {
+      awaitOldest();
     }
-    directory.apply(directory.appliedUsn() + 1, List.copyOf(step)).join();
-    step.clear();
-    stepBytes = 0;
+  }
+
+  private void awaitOldest() {
+    Pending oldest = pending.remove();
+    oldest.applied.join();
+    pendingWeight -= oldest.weight;
   }
 
   public Directory directory() {
