@@ -267,6 +267,19 @@ class ArchiveTest {
   }
 
   @Test
+  void theLossOfASiteThatSavedAloneIsNoticed() throws IOException {
+    read(0);
+    cluster.cut = true;
+    write(1);
+    assertThat(read(0)).isEqualTo(SiteReader.Result.HAS_ITS_SITE);
+    assertThat(read(1)).isEqualTo(SiteReader.Result.HAS_ITS_SITE);
+    cluster.forget(cluster.nodes.get(1), 1);
+    cluster.forget(cluster.nodes.get(3), 1);
+    cluster.heal(false);
+    assertThat(read(0)).isEqualTo(SiteReader.Result.LOSS);
+  }
+
+  @Test
   void anotherTimelineIsNotMixedIn() throws IOException {
     read(0);
     cluster.timeline = new Timeline(0, 1);

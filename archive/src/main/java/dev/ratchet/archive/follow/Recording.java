@@ -48,6 +48,7 @@ public final class Recording {
   /** Rises when the heads begin anew, which outdates every place in a server's journal. */
   private long line;
 
+  private long taken;
   private long changeBytes;
   private long millis;
   private long inStepMillis;
@@ -173,16 +174,17 @@ public final class Recording {
     return true;
   }
 
-  /** Takes changes that were saved by that time, and says whether all of them were new. */
-  public synchronized boolean take(long ofLine, ChangeBlock block, long savedMillis)
+  /** Takes changes that were saved by that time, and returns how many were new. */
+  public synchronized int take(long ofLine, ChangeBlock block, long savedMillis)
       throws IOException {
     hear(ofLine, savedMillis);
     PackedChanges fresh =
         heads.take(
             block instanceof PackedChanges packed ? packed : PackedChanges.of(block.changes()));
     if (fresh == null) {
-      return false;
+      return 0;
     }
+    taken += fresh.count();
     changes.add(fresh);
     changeBytes += fresh.packedBytes();
     moved.raise(fresh.heads());
@@ -195,7 +197,7 @@ public final class Recording {
     if (weight >= PIECE_WEIGHT) {
       seal();
     }
-    return fresh.count() == block.count();
+    return fresh.count();
   }
 
   /** A server of that site has given its journal up to the goal. */
@@ -276,6 +278,11 @@ public final class Recording {
   /** The last start's backup, or null while it is owed. */
   public synchronized @Nullable Base base() {
     return base;
+  }
+
+  /** How many changes this process has taken. */
+  public synchronized long taken() {
+    return taken;
   }
 
   /** The size of the changes since the last start. */

@@ -47,6 +47,12 @@ public final class SiteReader {
      * They let the server skip, and say if it lacks any. They are long, so they are seldom sent.
      */
     boolean sendsHeads = true;
+
+    /**
+     * What {@link Recording#taken} is, unless another server has given changes that this one may
+     * lack.
+     */
+    long taken;
   }
 
   private final Servers servers;
@@ -90,6 +96,9 @@ public final class SiteReader {
         places.compute(
             server.url(), (_, old) -> old == null || old.line != line ? new Place() : old);
     place.line = line;
+    long taken = recording.taken();
+    place.sendsHeads |= place.taken != taken;
+    place.taken = taken;
     News.Goal goal = null;
     while (true) {
       News news =
@@ -127,10 +136,10 @@ public final class SiteReader {
   private boolean take(News news, Place place) throws IOException {
     place.usn = news.afterUsn();
     for (Stretch stretch : news.stretches()) {
-      if (stretch.block().count() == 0
-          || !recording.take(place.line, stretch.block(), news.millis())) {
-        place.sendsHeads = true;
-      }
+      int count = stretch.block().count();
+      int fresh = count == 0 ? 0 : recording.take(place.line, stretch.block(), news.millis());
+      place.taken += fresh;
+      place.sendsHeads |= count == 0 || fresh < count;
       if (!recording.holds(stretch.absent())) {
         return false;
       }
