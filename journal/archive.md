@@ -74,6 +74,27 @@ A backup has its journal's unsaved end. It counts only once the same run has con
 The restore claims every pool that any piece names, in the restored journal, before the epoch begins. Passing them as a host's note would have been less code, but that note is dropped when it is too large.
 The usual skip of 32,768 pools then begins after the archive's end, and so also covers claims that it never saw.
 
+## Speed
+
+All figures are from 1M entries (a backup of 300 MB) and 1M changes of the shift's mix (80 MB), with two servers and the commands on four cores that other work shared.
+
+The archive, on one core, fetched that backlog in 10.9 and 16.1 s, for 3.2 and 3.8 s of processor time with its start. A shift's 3,000 writes a second are a twentieth of that rate.
+
+| Seconds, three alternating runs each | The command | Until both servers serve |
+|---|---|---|
+| The backup alone, beside the first way | 1.3, 1.5, 1.6 | 4.8, 5.2, 5.6 |
+| The changes are only added to the journal | 2.0, 2.1, 2.3 | 20.7, 23.5, 23.8 |
+| The backup alone, beside the second way | 1.1, 1.2, 1.2 | 4.4, 4.4, 4.9 |
+| **The command applies them, by the store's way for backlogs** | 11.4, 9.7, 11.0 | 18.0, 15.7, 16.0 |
+
+We had hoped for twice the backup's time. The first way looks like that only by the command's own time, since each server then replays the changes. But restoring a backup is a copy, and no replay comes near it: a byte of changes costs about ten of a backup.
+So the archive takes an extra backup once the changes reach a tenth of the last one's size, which by these rates keeps a recent moment within twice. Keeping them all would multiply the folder's growth by ten, so only the newest stay, and an older moment takes longer. Nothing was measured at 10M entries.
+
+## What the first runs found
+
+- **A removed site's writes were mixed in.** In a cut the archive had read both sides. It sent its heads only to a new source, so after one side's removal the other was never asked whether it lacked them. A source now gets the heads whenever another has given changes.
+- **The model's seed 20 failed, and the test was wrong.** A past end of a membership shows until a server has saved it, and the restored server had not been given its chores.
+
 ## The archive as a witness, which is not built
 
 These parts are in place for it:

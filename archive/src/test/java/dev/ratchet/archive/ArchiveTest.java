@@ -79,9 +79,10 @@ class ArchiveTest {
   }
 
   private void backUp() throws IOException {
-    new Backups(cluster, folder, recording, new Archiver.Terms(DAY.negated(), DAY))
-        .turn(cluster.sources(""))
-        .orElseThrow();
+    assertThat(
+            new Backups(cluster, folder, recording, new Archiver.Terms(DAY.negated(), DAY))
+                .turn(cluster.sources("")))
+        .isPresent();
   }
 
   private SiteReader.Result read(int site) throws IOException {
@@ -398,7 +399,7 @@ class ArchiveTest {
     for (int i = 0; i < 5; i++) {
       read(0);
       recording.startNextBackup(Start.Cause.MANY_CHANGES);
-      backups.turn(cluster.sources("")).orElseThrow();
+      assertThat(backups.turn(cluster.sources(""))).isPresent();
       write(0);
     }
     assertThat(files(".backup")).hasSize(4);
