@@ -106,7 +106,7 @@ class Act:
             words += ["--sessions", sessions, "--timeout", 2]
             words += ["--threads", max(2, len(os.sched_getaffinity(0)) // 2)]
             words += ["--uniform"] * load.uniform
-            name = f"clients-{site.name}-{shard}"
+            name = f"clients-{site.name}-{number}"
             words += ["--out", self.folder / f"{name}.rec"]
             # A virtual machine stalls a process whose heap grows.
             heap = f"-Xms{load.heap} -Xmx{load.heap} -XX:+AlwaysPreTouch"

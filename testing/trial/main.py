@@ -32,7 +32,7 @@ def run_step(machine: Machine, options: Namespace) -> bool:
     elif options.step == "rest":
         founding.rest(machine)
     elif options.step == "compare":
-        return compare(machine, options.patience)
+        return compare(machine, machine.plan.select(options.targets), options.patience)
     elif options.step == "check":
         return check(machine, machine.plan.select(options.targets))
     elif options.step == "load":

@@ -118,7 +118,9 @@ def parse() -> Namespace:
     copy.add_argument("server")
     step("boot", "Start this machine's servers by itself, as after a power cut.")
     step("rest", "Wait until this machine's servers have folded their layers.")
-    step("compare", "Compare all running replicas by their digests.")
+    step("compare", "Compare running replicas by their digests.").add_argument(
+        "targets", nargs="?", default=EVERYONE, help="sites or servers"
+    )
     step("check", "On the reporter: judge all answers so far.").add_argument(
         "targets", nargs="?", default=EVERYONE, help="the servers that are left"
     )

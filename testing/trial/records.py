@@ -62,7 +62,7 @@ def running_servers(machine: Machine) -> list[Server]:
     return [server for server in machine.plan.with_clones if server.name in names]
 
 
-def compare(machine: Machine, patience: int) -> bool:
+def compare(machine: Machine, chosen: list[Server], patience: int) -> bool:
     """Afterwards any replica speaks for all, so most machines can be given back."""
     meeting = Meeting(machine, machine.plan.reporter)
     folder = machine.new_record(meeting.agree_on_time(0, patience), "compare")
@@ -70,7 +70,7 @@ def compare(machine: Machine, patience: int) -> bool:
     if not machine.reports:
         return True
     pack_away(folder)
-    servers = running_servers(machine)
+    servers = [server for server in running_servers(machine) if server in chosen]
     cluster = ["--url", servers[0].console, "--credentials", machine.credentials]
     names = (server.name for server in servers)
     began = time.time()

@@ -102,17 +102,27 @@ class Report:
 
     def site(self, name: str, recordings: list[Path]) -> str:
         """The clients of servers that were struck, or whose hosts were noisy, count apart too."""
-        servers = self.machine.plan.of_site(name)
+        plan = self.machine.plan
+        servers = plan.of_site(name)
         spared = [server for server in servers if server not in self.struck]
-        quiet = [s for s in spared if self.stolen.get(s.host, 0) < requests.QUIET]
-        parts = {"struck": [server for server in servers if server in self.struck]}
-        parts |= {"spared": spared, "quiet": quiet if quiet != spared else []}
-        lines = [self.timings(name, recordings)]
-        for label, some in parts.items():
-            if 0 < len(some) < len(servers):
-                only = ["--only", urls(some), *recordings]
+        quiet = [server for server in spared if self.is_quiet(server.host)]
+        hosts = {file: plan.host(int(file.stem.split("-")[2])) for file in recordings}
+        of_quiet = [file for file in recordings if self.is_quiet(hosts[file])]
+        parts = {
+            "struck": ([s for s in servers if s in self.struck], recordings),
+            "spared": (spared, recordings),
+            "quiet": (quiet, of_quiet),
+        }
+        lines, shown = [self.timings(name, recordings)], [(servers, recordings)]
+        for label, (some, files) in parts.items():
+            if some and files and (some, files) not in shown:
+                shown.append((some, files))
+                only = ["--only", urls(some), *files]
                 lines.append(self.timings(f"  {len(some)} {label}", only))
         return "\n".join(lines)
+
+    def is_quiet(self, host: str) -> bool:
+        return self.stolen.get(host, 0) < requests.QUIET
 
     def timings(self, label: str, words: Sequence[object]) -> str:
         text = self.machine.output_of("bench", "report", "--json", *words)[1]
