@@ -26,7 +26,7 @@ A server is **alone** when it is silent, and so is every serving mate that it he
 | Alone, `refuse` | See above | Gets unavailable (52) | Once another site holds it | Client writes that another site holds, and control records up to the first that it lacks |
 | Draining | Not alone, and this server or a serving mate has waived a write that no other site holds yet | Waits unjournaled, and gets busy (51) after 60 s | Once another site holds it | Everything |
 
-`ratchet save-alone SITE` puts a server in the second row, until what its journal held at the order has crossed.
+`ratchet save-alone SITE` puts a server in the second row, until what its journal held at the order has crossed. Since 0.8.0 [a long backlog](writes-during-a-heal.md) keeps it there too.
 
 ## The argument
 

@@ -11,6 +11,8 @@ It stopped the site's writes for as long as the backlog took: 30 s here, and ove
 
 Sending new writes ahead of the backlog was not built. A server holds each run's changes as an unbroken series, and vectors, trims and session tokens all rest on that.
 
+Behind a backlog of over 2,500 changes, a site now [saves alone again](../writes-during-a-heal.md), and each answer says so.
+
 The status says that the site is cut off for just as long, and `status --safe-to-revert` refuses.
 
 **Test.** `LongLineHistoriesTest.newWritesWaitForTheSitesOwnBacklogAndAreThenInTwoSites`.

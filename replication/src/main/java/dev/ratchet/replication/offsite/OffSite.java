@@ -174,7 +174,7 @@ public final class OffSite {
       isolation.rest();
     }
     if (savesInTwoSites()) {
-      waiver.advance(listens);
+      waiver.advance(listens, roundTripMillis);
     } else {
       waiver.rest();
       departures.rest();

@@ -9,8 +9,9 @@ import dev.ratchet.replication.wire.Message.Standing;
  * Says what does without a copy in another site.
  *
  * <p>A site that is alone saves writes on its own servers, unless it is set to refuse them. Once it
- * is linked again those writes are a backlog, and it drains. New writes then wait unjournaled. What
- * comes in meanwhile lies behind the backlog in the journal, and is shown without a confirmation.
+ * is linked again those writes are a backlog, and it drains. It goes on saving alone while that is
+ * a {@link LongBacklog}, and then new writes wait unjournaled for the rest. What comes in meanwhile
+ * lies behind the backlog in the journal, and is shown without a confirmation.
  */
 final class Waiver {
   private static final long NO_ORDER = -1;
@@ -21,6 +22,7 @@ final class Waiver {
   private final Isolation isolation;
   private final SiteNews news;
   private final Departures departures;
+  private final LongBacklog longBacklog;
 
   /** The journal may be shown up to here without a copy in another site. */
   private long shownUsn;
@@ -53,6 +55,7 @@ final class Waiver {
     this.isolation = isolation;
     this.news = news;
     this.departures = departures;
+    longBacklog = new LongBacklog(self, ledger, copy);
   }
 
   /** There is no other site, so nothing is owed to one. */
@@ -63,20 +66,21 @@ final class Waiver {
     orderedUsn = NO_ORDER;
     savesAlone = false;
     draining = false;
-
     warned = false;
+    longBacklog.end();
   }
 
   /**
    * @param listens whether the gate has its answers, so that the mates have been heard
    */
-  void advance(boolean listens) {
+  void advance(boolean listens, long roundTripMillis) {
     // Safety rules: alone-by-silence, strict-site.
     boolean alone = isolation.isAlone();
     if (!alone && copy.usn() >= orderedUsn) {
       orderedUsn = NO_ORDER;
     }
-    savesAlone = orderedUsn != NO_ORDER || (alone && !self.settings().refusesWhenCutOff());
+    boolean bySetting = isApart(alone, roundTripMillis) && !self.settings().refusesWhenCutOff();
+    savesAlone = bySetting || orderedUsn != NO_ORDER;
     if (savesAlone) {
       backlogUsn = ledger.lastWriteUsn();
     }
@@ -92,6 +96,25 @@ final class Waiver {
       shownUsn = Math.max(shownUsn, departures.usn());
     }
     report();
+  }
+
+  /** Whether a new write could not reach another site soon. */
+  private boolean isApart(boolean alone, long roundTripMillis) {
+    if (alone) {
+      longBacklog.grow();
+      return true;
+    }
+    if (savesAlone && haveMatesDrained()) {
+      // This server may have been frozen through the heal, and know nothing of it yet.
+      longBacklog.end();
+    }
+    return longBacklog.cross(roundTripMillis);
+  }
+
+  private boolean haveMatesDrained() {
+    return news.anyMateIs(Standing.LINKED)
+        && !news.anyMateIs(Standing.DRAINING)
+        && !news.anyMateIs(Standing.SILENT);
   }
 
   /**

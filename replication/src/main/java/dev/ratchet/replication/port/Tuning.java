@@ -46,6 +46,11 @@ public record Tuning(
           3_600_000,
           Timing.DEFAULT);
 
+  /** A site with more changes than this to send after a cut goes on saving alone meanwhile. */
+  public int longBacklog() {
+    return bulkBacklog / 4;
+  }
+
   public Tuning withRetentionMillis(long millis) {
     return with(millis, expiryMillis);
   }

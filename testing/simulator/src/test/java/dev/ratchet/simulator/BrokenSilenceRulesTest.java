@@ -60,6 +60,11 @@ class BrokenSilenceRulesTest extends BrokenRules {
             "AloneHistoriesTest.aSiteSavesAloneAfterFiveSecondsAndSaysSo",
             new Patch("OffSite", "? Outcome.SAVED_ALONE", "? Outcome.SAVED")),
         rule(
+            "a site stops saving alone once its backlog has crossed",
+            SavedInTwoSites.NAME,
+            "LongBacklogHistoriesTest.writesAreSavedAloneUntilTheBacklogHasCrossedAndNoneWaitsLong",
+            new Patch("LongBacklog", "lasts && copy.usn() >= lapUsn", "false")),
+        rule(
             "a site with no link in the tree takes a detour",
             SitesStayLinked.NAME,
             "WanFailoverHistoriesTest.threeDeadServersOfOneSiteCutNoOtherOff",

@@ -21,14 +21,14 @@ import java.util.Set;
 
 /**
  * Promise 1, for sites. A write is shown or acknowledged only once two sites have synced it, unless
- * real trouble has lasted for five seconds and its server says so. A site that refuses writes has
- * no such excuse. A write that two sites have synced outlasts the loss of a whole site, and no
- * server of that site opens without it.
+ * real trouble has lasted for five seconds, or a long backlog from then is still crossing, and its
+ * server says so. A site that refuses writes has no such excuse. A write that two sites have synced
+ * outlasts the loss of a whole site, and no server of that site opens without it.
  */
 public final class SavedInTwoSites implements Observer {
   public static final String NAME = "SavedInTwoSites";
 
-  private static final long SILENCE = 5 * SECOND;
+  static final long SILENCE = 5 * SECOND;
 
   private final World world;
   private final Facts facts;
@@ -55,11 +55,11 @@ public final class SavedInTwoSites implements Observer {
 
   private BitSet savedByLostSite = new BitSet();
 
-  public SavedInTwoSites(World world, Envelope envelope) {
+  public SavedInTwoSites(World world, Envelope envelope, int longBacklog) {
     this.world = world;
     this.facts = world.facts;
     this.envelope = envelope;
-    troubles = new Troubles(world);
+    troubles = new Troubles(world, longBacklog);
   }
 
   /** An operator has told the site to save alone, which excuses it until the cluster settles. */
@@ -129,8 +129,9 @@ public final class SavedInTwoSites implements Observer {
     // A server counts whole milliseconds.
     long silence = SILENCE - MILLISECOND;
     return !machine.refusesWhenCutOff()
-        && troubles.duration(machine.site()) >= silence
-        && machine.now() - confirmedAt.getOrDefault(replica, 0L) >= silence;
+        && (troubles.hasLongBacklog(machine.site())
+            || (troubles.duration(machine.site()) >= silence
+                && machine.now() - confirmedAt.getOrDefault(replica, 0L) >= silence));
   }
 
   private boolean isBound(Machine machine, Fact fact) {

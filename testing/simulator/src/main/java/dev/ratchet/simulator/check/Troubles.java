@@ -28,9 +28,16 @@ final class Troubles {
   /** A member that is sound for this long, in a cluster with no fault, is a deputy. */
   private static final long ANNOUNCING = 2 * SECOND;
 
+  /** A change that takes longer than this to cross is queuing behind others. */
+  private static final long QUICK = 250 * MILLISECOND;
+
+  /** A server finds within this time that its site's changes no longer queue. */
+  private static final long CATCHING_ON = 2 * SECOND;
+
   private static final long NONE = Long.MAX_VALUE;
 
   private final World world;
+  private final int longBacklog;
   private final Map<Machine, Long> calmSince = new HashMap<>();
   private final Set<Machine> announced = new HashSet<>();
 
@@ -43,13 +50,17 @@ final class Troubles {
   /** Since when each site's changes had waited in vain as the trouble began. */
   private final Map<String, Long> silentSince = new HashMap<>();
 
+  /** The sites that gathered a long backlog in a cut, and when their changes last queued. */
+  private final Map<String, Long> queuedAt = new HashMap<>();
+
   private long faultlessAt;
   private long beganAt;
   private long lastAt;
   private final Map<String, Long> longest = new HashMap<>();
 
-  Troubles(World world) {
+  Troubles(World world, int longBacklog) {
     this.world = world;
+    this.longBacklog = longBacklog;
     world.scheduler.after(LOOK, this::look);
   }
 
@@ -66,7 +77,27 @@ final class Troubles {
       beganAt = NONE;
     }
     world.machines().forEach(machine -> longest.put(machine.site(), longest(machine.site())));
+    noteBacklogs(now);
     world.scheduler.after(LOOK, this::look);
+  }
+
+  private void noteBacklogs(long now) {
+    uncrossed.forEach((site, waiting) -> {
+      boolean queues = !waiting.isEmpty() && now - waiting.values().iterator().next() > QUICK;
+      boolean gathers =
+          lastAt == now
+              && duration(site) >= SavedInTwoSites.SILENCE
+              && waiting.size() > longBacklog;
+      if (gathers || (queues && queuedAt.containsKey(site))) {
+        queuedAt.put(site, now);
+      }
+    });
+    queuedAt.values().removeIf(at -> now - at > CATCHING_ON);
+  }
+
+  /** Whether the site's changes have queued ever since a cut in which it gathered many. */
+  boolean hasLongBacklog(String site) {
+    return queuedAt.containsKey(site);
   }
 
   private void noteSilence() {

@@ -77,7 +77,7 @@ public final class Cluster {
     identities = new ServersReidentify(world, envelope, reads);
     world.watch(identities);
     world.watch(reads);
-    sites = new SavedInTwoSites(world, envelope);
+    sites = new SavedInTwoSites(world, envelope, tuning.longBacklog());
     world.watch(sites);
     world.watch(new SiteShowsSavedWrites(world, envelope, tuning.timing()));
     clones = new ClonesLeaveCleanly(world);
