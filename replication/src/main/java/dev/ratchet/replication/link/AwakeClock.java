@@ -11,8 +11,8 @@ public final class AwakeClock {
   /** About the least time in which another run can start at this address, and save a write. */
   public static final long SLEEP_MILLIS = 1000;
 
-  /** The two clocks differ by less through rounding and slewing. */
-  private static final long JUMP_MILLIS = 20;
+  /** Rounding makes the two clocks differ by this much. They are slewed alike. */
+  private static final long JUMP_MILLIS = 1;
 
   private final LocalRun self;
   private long uptime;

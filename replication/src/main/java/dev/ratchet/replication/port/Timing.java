@@ -9,6 +9,7 @@ package dev.ratchet.replication.port;
  * @param pulse the longest that a link stays silent
  * @param reach a peer that has been silent this long is out of reach
  * @param lease how long a holder may use a grant, from when it asked
+ * @param shortLease the same for a grant of the panel
  * @param hold how long a grantor honours a grant, from when it gave it
  * @param renewal how often a holder asks while clients read
  * @param linger how long it goes on asking after the last request
@@ -30,6 +31,7 @@ public record Timing(
     long pulse,
     long reach,
     long lease,
+    long shortLease,
     long hold,
     long renewal,
     long linger,
@@ -61,6 +63,7 @@ public record Timing(
           250,
           1500,
           100,
+          Integer.getInteger("try.short", 20),
           125,
           50,
           500,
@@ -94,6 +97,7 @@ public record Timing(
         lease,
         longestElsewhere(lease),
         hold);
+    Orderings.ascend("a short lease can be renewed, and is the shorter", 2, shortLease, lease);
     Orderings.ascend(
         "a late server is found within a lease, and stays out for longer",
         0,
@@ -135,6 +139,17 @@ public record Timing(
   /** What the fastest uptime can count while the slowest counts a period. Both round down. */
   public static long longestElsewhere(long millis) {
     return Math.ceilDiv((millis + 1) * (100 + SLEW_PERCENT), 100 - SLEW_PERCENT);
+  }
+
+  /** How long the panel honours a grant. The holder may overlook a millisecond of a pause. */
+  public long shortHold() {
+    // Safety rule: hold-outlasts-lease.
+    return longestElsewhere(shortLease) + 1;
+  }
+
+  /** How often a holder asks the panel. */
+  public long shortRenewal() {
+    return Math.ceilDiv(shortLease, 3);
   }
 
   /** Nearly two missed pulses. A word from a peer that has been silent this long has lapsed. */

@@ -82,13 +82,12 @@ final class Gatherer {
     reporter.unanswered++;
     if (report.vouching() instanceof Vouching vouching) {
       Set<RunId> holders = new HashSet<>(vouching.holders());
-      holders.add(mate.run());
-      reporter.holders =
-          reporters.values().stream()
-              .map(other -> other.holders)
-              .filter(holders::equals)
-              .findAny()
-              .orElse(holders);
+      if (!holders.isEmpty()) {
+        // The sets of members that hold each other are then equal.
+        holders.add(mate.run());
+      }
+      reporter.holders = shared(holders, other -> other.holders);
+      reporter.panels = shared(vouching.panels(), other -> other.panels);
       reporter.vouches = vouching.vouches();
       reporter.queuedUntil = reporter.queued ? clock.awake() : reporter.queuedUntil;
       reporter.queued = vouching.queued();
@@ -106,6 +105,10 @@ final class Gatherer {
         moved.set(origin);
       }
     }
+  }
+
+  private <T> T shared(T value, Function<Reporter, T> field) {
+    return reporters.values().stream().map(field).filter(value::equals).findAny().orElse(value);
   }
 
   private int addOrigin(RunId run) {
@@ -181,11 +184,14 @@ final class Gatherer {
       most = Math.max(most, reporter.head(origin));
       least = Math.min(least, reporter.head(origin));
     }
-    IdentityHashMap<Set<RunId>, Long> byHolders = new IdentityHashMap<>(2);
+    IdentityHashMap<Set<RunId>, Long> byHolders = new IdentityHashMap<>(4);
     Function<Set<RunId>, Long> shownByAll = all -> leastOf(all, origin);
+    ToLongFunction<Reporter> held =
+        it -> it.vouches ? Math.min(it.head(origin), byHolders.computeIfAbsent(it.holders, shownByAll)) : 0;
+    IdentityHashMap<List<List<RunId>>, Long> byPanels = new IdentityHashMap<>(2);
+    Function<List<List<RunId>>, Long> heldByMost = panels -> ofPanels(panels, held);
     long vouched =
-        ofQuorum(
-            member -> member.vouches ? byHolders.computeIfAbsent(member.holders, shownByAll) : 0);
+        ofQuorum(it -> Math.min(held.applyAsLong(it), byPanels.computeIfAbsent(it.panels, heldByMost)));
     Origin weighed = origins.get(origin);
     weighed.commonUsn = Math.max(weighed.commonUsn, vouched);
     open.set(origin, weighed.commonUsn < most);
@@ -208,14 +214,28 @@ final class Gatherer {
   private long ofQuorum(ToLongFunction<Reporter> value) {
     long least = Long.MAX_VALUE;
     for (Members list : inForce) {
-      long[] values = new long[Math.max(list.quorum, list.reporting.size())];
-      for (int i = 0; i < list.reporting.size(); i++) {
-        values[i] = value.applyAsLong(list.reporting.get(i));
-      }
-      Arrays.sort(values);
-      least = Math.min(least, values[values.length - list.quorum]);
+      least = Math.min(least, reachedBy(list.quorum, list.reporting, value));
     }
     return least;
+  }
+
+  /** The highest value that most of every panel reaches. */
+  private long ofPanels(List<List<RunId>> panels, ToLongFunction<Reporter> value) {
+    // Safety rule: panel-stands-in.
+    long least = Long.MAX_VALUE;
+    for (List<RunId> panel : panels) {
+      least = Math.min(least, reachedBy(Panel.most(panel), found(panel, reporters), value));
+    }
+    return least;
+  }
+
+  private static long reachedBy(int count, List<Reporter> among, ToLongFunction<Reporter> value) {
+    long[] values = new long[Math.max(count, among.size())];
+    for (int i = 0; i < among.size(); i++) {
+      values[i] = value.applyAsLong(among.get(i));
+    }
+    Arrays.sort(values);
+    return values[values.length - count];
   }
 
   /** A follower that has to wait gets empty rounds, so that it can tell a wait from a freeze. */

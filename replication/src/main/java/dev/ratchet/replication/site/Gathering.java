@@ -1,5 +1,6 @@
 package dev.ratchet.replication.site;
 
+import dev.ratchet.model.RunId;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
@@ -9,18 +10,24 @@ import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.wire.Message.RoundRole;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the gatherer that this server follows, and gathers while anyone follows this one. All
+ * Chooses this server's panel and the gatherers that it follows, and gathers while anyone follows this one. All
  * choose alike in a healthy site. A bad choice costs only time.
  */
 final class Gathering {
   /** The members before this one are the oldest, and have their children in the tree to supply. */
   private static final int FIRST_LEAF = 5;
+
+  /** A large site has two, so that no write waits while one of them stalls. */
+  private static final int GATHERERS = Try.GATHERERS;
 
   private final LocalRun self;
   private final Peers peers;
@@ -33,8 +40,8 @@ final class Gathering {
   /** When a gatherer was found silent. It is passed over until it is heard again. */
   private final Map<Mate, Long> silentAt = new HashMap<>();
 
-  private Mate followed;
-  private long followedSince;
+  private final Map<Mate, Long> followedSince = new LinkedHashMap<>();
+  private List<RunId> panel = Panel.NONE;
   private @Nullable Gatherer gatherer;
   private int term;
 
@@ -53,7 +60,6 @@ final class Gathering {
     this.me = me;
     this.lists = lists;
     this.heads = heads;
-    followed = me;
   }
 
   /** Null unless this server gathers. */
@@ -61,22 +67,34 @@ final class Gathering {
     return gatherer;
   }
 
-  /** Whether the gatherer has gone silent while this server waits for it. If so, it is left. */
-  boolean lostGatherer() {
-    AwakeClock clock = peers.clock();
-    if (followed.peer() instanceof Peer peer && !heads.isAllCommon()) {
-      long waited = Math.min(heads.uncommonMillis(), peer.quietMillis());
-      long since = Math.max(followedSince, clock.awake() - waited);
-      if (clock.reached(since + self.timing().late() + 2 * tempo.pauseMillis())) {
-        silentAt.put(followed, clock.awake());
-        return true;
-      }
-    }
-    return false;
+  /** Empty in a small site, and unless enough members are fit for one. */
+  List<RunId> panel() {
+    return panel;
   }
 
-  /** Follows the first member among those that hear the most of the site, and tells everyone. */
-  void choose() {
+  /** Whether a gatherer has gone silent while this server waits for it. If so, it is left. */
+  boolean lostGatherer() {
+    AwakeClock clock = peers.clock();
+    boolean lost = false;
+    for (var each : followedSince.entrySet()) {
+      if (each.getKey().peer() instanceof Peer peer && !heads.isAllCommon()) {
+        long waited = Math.min(heads.uncommonMillis(), peer.quietMillis());
+        long since = Math.max(each.getValue(), clock.awake() - waited);
+        if (clock.reached(since + self.timing().late() + 2 * tempo.pauseMillis())) {
+          silentAt.put(each.getKey(), clock.awake());
+          lost = true;
+        }
+      }
+    }
+    return lost;
+  }
+
+  /**
+   * Takes the first members among those that hear the most of the site, and tells everyone.
+   *
+   * @param panels whether every server of the cluster knows what a panel is
+   */
+  void choose(boolean panels, Predicate<Mate> isLate) {
     long now = peers.clock().awake();
     silentAt
         .entrySet()
@@ -84,31 +102,17 @@ final class Gathering {
             !(silent.getKey().peer() instanceof Peer peer)
                 || peer.isClosed()
                 || now - peer.quietMillis() > silent.getValue());
-    Mate best = me;
-    // In a small site each server gathers for itself, which spares every write a hop.
     boolean small = mates.addresses().size() < Tempo.SMALL_SITE;
-    int fewest = small && peers.canBeLeanedOn() ? unheardBy(me) : Integer.MAX_VALUE;
-    List<String> candidates = new ArrayList<>(lists.members());
-    Collections.rotate(candidates, small ? 0 : -Math.min(FIRST_LEAF, candidates.size() - 1));
-    for (String address : candidates) {
-      Mate member = address.equals(self.address()) ? me : mates.at(address);
-      if (member != null && isUsable(member) && unheardBy(member) < fewest) {
-        best = member;
-        fewest = unheardBy(member);
-      }
-    }
-    if (fewest == Integer.MAX_VALUE
-        && !small
-        && !followed.isClosed()
-        && mates.isPresent(followed.address())) {
-      // If no member answers, servers that each gathered would only multiply the members' reports.
-      best = followed;
-    }
-    followedSince = best.equals(followed) ? followedSince : now;
-    followed = best;
+    List<Mate> ranked = rank(small);
+    List<RunId> first =
+        ranked.stream().filter(isLate.negate()).limit(Try.ALL_PAIRS ? 99 : Panel.SIZE).map(Mate::run).sorted().toList();
+    panel = panels && Panel.SIZE > 0 && lists.members().size() >= Try.LEAST && first.size() >= Panel.SIZE ? first : Panel.NONE;
+    List<Mate> best = small ? forSmallSite(ranked) : forLargeSite(ranked);
+    followedSince.keySet().retainAll(best);
+    best.forEach(mate -> followedSince.putIfAbsent(mate, now));
     boolean gathers =
         lists.settled() != null
-            && (followed.equals(me)
+            && (followedSince.containsKey(me)
                 || mates.linked().stream().anyMatch(mate -> mate.role.follows()));
     if (gathers != (gatherer != null)) {
       gatherer = gathers ? new Gatherer(self, peers.clock(), lists, tempo) : null;
@@ -116,6 +120,39 @@ final class Gathering {
     }
     tell(me);
     mates.linked().forEach(this::tell);
+  }
+
+  private List<Mate> rank(boolean small) {
+    List<String> candidates = new ArrayList<>(lists.members());
+    Collections.rotate(candidates, small ? 0 : -Math.min(FIRST_LEAF, candidates.size() - 1));
+    List<Mate> usable = new ArrayList<>();
+    for (String address : candidates) {
+      Mate member = address.equals(self.address()) ? me : mates.at(address);
+      if (member != null && isUsable(member)) {
+        usable.add(member);
+      }
+    }
+    usable.sort(Comparator.comparingInt(this::unheardBy));
+    return usable;
+  }
+
+  /** Each server gathers for itself, which spares every write a hop. */
+  private List<Mate> forSmallSite(List<Mate> ranked) {
+    boolean itself =
+        ranked.isEmpty() || (peers.canBeLeanedOn() && unheardBy(me) <= unheardBy(ranked.getFirst()));
+    return List.of(itself ? me : ranked.getFirst());
+  }
+
+  private List<Mate> forLargeSite(List<Mate> ranked) {
+    if (!ranked.isEmpty()) {
+      return ranked.subList(0, Math.min(GATHERERS, ranked.size()));
+    }
+    // If no member answers, servers that each gathered would only multiply the members' reports.
+    List<Mate> kept =
+        followedSince.keySet().stream()
+            .filter(mate -> !mate.isClosed() && mates.isPresent(mate.address()))
+            .toList();
+    return kept.isEmpty() ? List.of(me) : kept;
   }
 
   private boolean isUsable(Mate member) {
@@ -135,7 +172,7 @@ final class Gathering {
 
   private void tell(Mate mate) {
     RoundRole role =
-        new RoundRole(mate.equals(followed), gatherer == null ? 0 : term, mates.unheard());
+        new RoundRole(followedSince.containsKey(mate), gatherer == null ? 0 : term, mates.unheard());
     if (!role.equals(mate.told)) {
       mate.told = role;
       mate.send(role);

@@ -7,6 +7,7 @@ import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Grant;
 import dev.ratchet.replication.wire.Message.Late;
+import dev.ratchet.replication.wire.Message.LeaseAsk;
 import dev.ratchet.replication.wire.Message.Report;
 import dev.ratchet.replication.wire.Message.Vouching;
 import dev.ratchet.replication.wire.Message.Wanted;
@@ -58,15 +59,26 @@ final class Grantor {
   private final MemberLists lists;
   private final Map<Mate, Sent> links = new LinkedHashMap<>();
 
-  private final Set<Mate> asking = new LinkedHashSet<>();
+  private final Map<Mate, LeaseAsk> asking = new LinkedHashMap<>();
 
-  /** Times are uptimes, which no pause makes run ahead of a holder's clock. */
-  private record Hold(Mate holder, long until) {}
+  /**
+   * Times are uptimes, which no pause makes run ahead of a holder's clock.
+   *
+   * @param sinceTick what was shown here when the hold began
+   * @param lapses it ends as soon as it has run out
+   */
+  private record Hold(Mate holder, long sinceTick, long until, boolean lapses) {}
+
+  /** The same for all the holders that have been referred to one panel. */
+  private record Referral(long sinceTick, long until) {}
 
   private final Map<RunId, Hold> holds = new LinkedHashMap<>();
+  private final Map<List<RunId>, Referral> referrals = new LinkedHashMap<>();
+  private final Map<RunId, Long> barredUntil = new HashMap<>();
   private final Map<RunId, Long> lateAt = new HashMap<>();
   private final Map<RunId, Long> notedAt = new HashMap<>();
-  private Vouching vouching = new Vouching(List.of(), false, false);
+  private Vouching vouching = new Vouching(List.of(), List.of(), false, false);
+  private List<RunId> panel = Panel.NONE;
   private boolean holdersChanged;
   private boolean holdsMayEnd;
 
@@ -80,9 +92,9 @@ final class Grantor {
     return links.computeIfAbsent(mate, _ -> new Sent());
   }
 
-  void asked(Mate mate) {
+  void asked(Mate mate, LeaseAsk ask) {
     Sent sent = sent(mate);
-    asking.add(mate);
+    asking.put(mate, ask);
     sent.firstAskedAt = Math.min(sent.firstAskedAt, self.now());
   }
 
@@ -105,10 +117,11 @@ final class Grantor {
   }
 
   private boolean isEnding(Hold hold) {
-    return hold.holder.isClosed() || isBarred(hold.holder);
+    return hold.lapses || hold.holder.isClosed() || isBarred(hold.holder);
   }
 
-  private boolean isBarred(Mate mate) {
+  /** Whether it has been named late, and is still on probation. */
+  boolean isBarred(Mate mate) {
     return lateAt.get(mate.run()) instanceof Long at && self.now() - at < probation(mate);
   }
 
@@ -130,47 +143,97 @@ final class Grantor {
   void dropClosed() {
     holdsMayEnd = true;
     links.keySet().removeIf(Mate::isClosed);
-    asking.removeIf(Mate::isClosed);
+    asking.keySet().removeIf(Mate::isClosed);
   }
 
   /**
-   * Ends the holds that have run out, and answers the asks.
+   * Answers the asks, and then ends the holds that have run out.
    *
+   * @param chosen this server's panel
    * @param queued this server shows no more only because its journal waits for another site
    */
-  void grant(boolean queued) {
+  void grant(List<RunId> chosen, boolean queued) {
+    panel = chosen;
+    asking.forEach(this::answer);
+    asking.clear();
     // Safety rules: hold-outlasts-lease, new-run-waits.
     if (holdsMayEnd) {
+      if (Try.LAPSE_BAR > 0) {
+        holds.forEach((run, hold) -> {
+          if (hold.lapses && self.now() >= hold.until && !heads.isAllCommon()) {
+            barredUntil.put(run, self.now() + Try.LAPSE_BAR);
+          }
+        });
+      }
       holdersChanged |= holds.values().removeIf(hold -> isEnding(hold) && self.reached(hold.until));
       holdsMayEnd = holds.values().stream().anyMatch(this::isEnding);
     }
-    asking.forEach(mate -> grant(mate, sent(mate)));
-    asking.clear();
+    holdersChanged |=
+        referrals
+            .entrySet()
+            .removeIf(it -> !it.getKey().equals(panel) && self.reached(it.getValue().until));
     boolean vouches = self.reached(self.now() - self.ageMillis() + self.timing().hold());
     if (holdersChanged || vouches != vouching.vouches() || queued != vouching.queued()) {
       holdersChanged = false;
-      vouching = new Vouching(List.copyOf(holds.keySet()), vouches, queued);
+      vouching = new Vouching(List.copyOf(holds.keySet()), List.copyOf(referrals.keySet()), vouches, queued);
     }
   }
 
-  private void grant(Mate mate, Sent sent) {
-    // Safety rule: floor-then-lease.
-    boolean renews = sent.floorTick != NOT_YET && holds.containsKey(mate.run());
+  private void answer(Mate mate, LeaseAsk ask) {
+    Sent sent = sent(mate);
+    boolean brief = ask.panel().contains(self.run());
+    // Servers change their panels one member at a time, and not all at the same moment.
+    if (!brief && Panel.hasMost(ask.panel(), panel::contains)) {
+      refer(mate, sent, ask.panel());
+    } else {
+      hold(mate, sent, brief, brief && !ask.queued());
+    }
+  }
+
+  private void refer(Mate mate, Sent sent, List<RunId> named) {
+    // Safety rule: panel-stands-in.
+    Referral last = referrals.get(named);
+    long sinceTick = last == null ? heads.tick() : last.sinceTick;
+    referrals.put(named, new Referral(sinceTick, self.now() + self.timing().hold()));
+    holdersChanged |= last == null;
+    send(mate, sent, sinceTick, self.timing().lease(), true);
+    if (holds.get(mate.run()) instanceof Hold own) {
+      keep(new Hold(mate, own.sinceTick, own.until, true));
+    }
+  }
+
+  private void hold(Mate mate, Sent sent, boolean brief, boolean lapses) {
+    Hold last = holds.get(mate.run());
+    boolean renews = last != null && sent.floorTick >= last.sinceTick;
     boolean late =
         isBarred(mate)
+            || (brief && self.now() < barredUntil.getOrDefault(mate.run(), Long.MIN_VALUE))
             || (!renews && isGuest(mate) && self.now() - sent.firstAskedAt < probation(mate));
-    long millis = late ? 0 : self.timing().lease();
-    if (renews) {
-      mate.send(new Grant(null, List.of(), millis));
+    long sinceTick = last == null ? heads.tick() : last.sinceTick;
+    long millis = brief ? self.timing().shortLease() : self.timing().lease();
+    send(mate, sent, sinceTick, late ? 0 : millis, false);
+    if (!late) {
+      // Safety rule: hold-outlasts-lease.
+      long until = self.now() + (brief ? self.timing().shortHold() : self.timing().hold());
+      keep(new Hold(mate, sinceTick, last == null ? until : Math.max(until, last.until), lapses));
+    }
+  }
+
+  private void keep(Hold hold) {
+    holdersChanged |= holds.put(hold.holder.run(), hold) == null;
+    holdsMayEnd |= hold.lapses;
+  }
+
+  /** The link's floors must cover all that was shown here before the hold began. */
+  private void send(Mate mate, Sent sent, long heldSinceTick, long millis, boolean refers) {
+    // Safety rule: floor-then-lease.
+    if (sent.floorTick >= heldSinceTick) {
+      mate.send(new Grant(null, List.of(), millis, refers));
     } else {
       boolean first = sent.floorTick == NOT_YET;
       List<Position> floor = heads.since(first ? heads.baseTick() : sent.floorTick);
-      mate.send(new Grant(first ? heads.base() : null, floor, millis));
+      mate.send(new Grant(first ? heads.base() : null, floor, millis, refers));
       sent.floorTick = heads.tick();
-    }
-    if (!late) {
-      holdersChanged |=
-          holds.put(mate.run(), new Hold(mate, self.now() + self.timing().hold())) == null;
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Names the servers that lag behind a quorum, so that their leases run out. Load alone leaves
@@ -77,7 +78,7 @@ final class Latecomers {
   /** Returns the origins that are still held up, and so have to be probed again. */
   BitSet advance(long offSiteMillis, IntToLongFunction commonUsn) {
     findStragglers(Beat.MILLIS + 2 * tempo.pauseMillis() + offSiteMillis);
-    long lateMillis = timing.late() + 2 * tempo.pauseMillis();
+    long lateMillis = (Try.LAG > 0 ? Try.LAG + offSiteMillis : timing.late()) + 2 * tempo.pauseMillis();
     BitSet heldUp = new BitSet();
     while (!probes.isEmpty() && clock.reached(probes.element().at + lateMillis)) {
       judge(probes.remove(), commonUsn, heldUp);
@@ -107,7 +108,9 @@ final class Latecomers {
     });
     if (!heldUp.isEmpty()) {
       for (Reporter reporter : reporters.values()) {
-        reporter.holders.stream().filter(run -> !reporters.containsKey(run)).forEach(late::add);
+        Stream.concat(reporter.holders.stream(), reporter.panels.stream().flatMap(List::stream))
+            .filter(run -> !reporters.containsKey(run))
+            .forEach(late::add);
       }
     }
     // A verdict lasts for the probation. Repeating it sooner would only add to the site's load.

@@ -8,6 +8,7 @@ import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Grant;
 import dev.ratchet.replication.wire.Message.LeaseAsk;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,8 @@ final class Lease {
   /** The list that was settled at the grantor when it last granted. */
   private @Nullable Stamp settled;
 
+  private List<RunId> askedPanel = Panel.NONE;
+  private List<RunId> referredTo = Panel.NONE;
   private boolean asking;
   private long askedAt = NONE;
   private long askedTurn;
@@ -40,8 +43,9 @@ final class Lease {
     this.grantor = grantor;
   }
 
-  void ask(long now, long turn) {
-    grantor.send(new LeaseAsk(validUntil <= now));
+  void ask(long now, long turn, List<RunId> panel, boolean queued) {
+    grantor.send(new LeaseAsk(validUntil <= now || panel.contains(grantor.run()), panel, queued));
+    askedPanel = panel;
     asking = true;
     askedAt = now;
     askedTurn = turn;
@@ -55,6 +59,10 @@ final class Lease {
       grantedTurn = askedTurn;
 
       settled = grantor.settled;
+      List<RunId> panel = grant.refers() ? askedPanel : Panel.NONE;
+      // Safety rule: panel-stands-in.
+      validUntil = panel.equals(referredTo) ? validUntil : NONE;
+      referredTo = panel;
       validUntil = Math.max(validUntil, askedAt + Math.min(grant.millis(), mostMillis));
       base = grant.base() == null ? base : grant.base();
       grant.floor().forEach(head -> lacking.put(head.run(), head));
@@ -91,6 +99,15 @@ final class Lease {
   boolean isAheadOf(MemberLists lists) {
     // Safety rule: lists-before-leases.
     return settled != null && !(lists.settled() instanceof Stamp mine && !settled.beats(mine));
+  }
+
+  /** The panel without most of whose own leases this one counts for nothing, if there is one. */
+  List<RunId> referredTo() {
+    return referredTo;
+  }
+
+  List<RunId> askedPanel() {
+    return askedPanel;
   }
 
   boolean wasGranted() {

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -57,6 +58,7 @@ final class ReadLeases {
   /** The leases from the linked members, by address. */
   private final Map<String, Lease> leases = new LinkedHashMap<>();
 
+  private final Map<RunId, Lease> byRun = new HashMap<>();
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final List<SessionWaiter> arrived = new ArrayList<>();
   private volatile Deadline deadline = Deadline.PAST;
@@ -70,6 +72,10 @@ final class ReadLeases {
   private long settledAfterUsn;
   private List<List<String>> inForce = List.of();
 
+  private List<RunId> panel = Panel.NONE;
+  private boolean queued;
+  private long stalledAt;
+  private long seenTick;
   private boolean stale = true;
   private boolean started;
   private boolean readsAlone;
@@ -111,6 +117,16 @@ final class ReadLeases {
     used = true;
   }
 
+  /**
+   * Says what the next asks are to name.
+   *
+   * @param nowQueued this server shows no more only because its journal waits for another site
+   */
+  void askUnder(List<RunId> chosen, boolean nowQueued) {
+    panel = chosen;
+    queued = nowQueued;
+  }
+
   void await(SessionWaiter waiter) {
     arrived.add(waiter);
   }
@@ -122,7 +138,7 @@ final class ReadLeases {
 
   void received(Mate mate, Grant grant) {
     mate.lease.received(grant, self.timing().lease());
-    leftOut = grant.millis() == 0;
+    leftOut = grant.refers() ? leftOut : grant.millis() == 0;
     stale = true;
   }
 
@@ -140,6 +156,8 @@ final class ReadLeases {
         leases.putIfAbsent(address, mate.lease);
       }
     }
+    byRun.clear();
+    leases.values().forEach(lease -> byRun.put(lease.grantor.run(), lease));
     stale = true;
   }
 
@@ -245,8 +263,19 @@ final class ReadLeases {
   private Predicate<String> grantors(Predicate<Lease> counts) {
     return address ->
         leases.get(address) instanceof Lease lease
-            ? counts.test(lease) && !lease.isAheadOf(lists)
+            ? counts.test(lease) && !lease.isAheadOf(lists) && isBacked(lease, counts)
             : address.equals(self.address());
+  }
+
+  private boolean isBacked(Lease lease, Predicate<Lease> counts) {
+    // Safety rule: panel-stands-in.
+    return lease.referredTo().isEmpty()
+        || isTrueOfMost(lease.referredTo(), own -> own.referredTo().isEmpty() && counts.test(own));
+  }
+
+  private boolean isTrueOfMost(List<RunId> some, Predicate<Lease> test) {
+    return Panel.hasMost(
+        some, run -> byRun.get(run) instanceof Lease lease ? test.test(lease) : run.equals(self.run()));
   }
 
   private boolean isCovered(Waiting request) {
@@ -278,6 +307,9 @@ final class ReadLeases {
    */
   private void renew() {
     long now = clock.elapsed();
+    stalledAt = self.overdueMillis() > self.timing().shortRenewal() ? now : stalledAt;
+    boolean reported = Try.RIDE && seenTick != heads.tick();
+    seenTick = heads.tick();
     boolean blocked =
         validUntil <= now
             && leases.values().stream().anyMatch(lease -> !lease.isMet())
@@ -294,16 +326,23 @@ final class ReadLeases {
 
     long pause = Math.max(PAUSE_MILLIS, tempo.pauseMillis() / 2);
     long clockOffset = self.clock().millis() - now;
+    List<RunId> named = Try.ALL_PAIRS || isTrueOfMost(panel, this::isPrompt) ? panel : Panel.NONE;
     for (Lease lease : leases.values()) {
-      boolean urgent = first != null && !lease.covers(first.turn, first.since);
+      boolean urgent =
+          (first != null && !lease.covers(first.turn, first.since))
+              || !named.equals(lease.askedPanel());
+      boolean brief = named.contains(lease.grantor.run());
+      long period = brief ? self.timing().shortRenewal() : self.timing().renewal();
       long dueAt =
           urgent
-              ? lease.askedAt() + pause
-              : nextRenewal(lease.askedAt() + clockOffset) - clockOffset;
+              ? lease.askedAt() + (brief && Try.PAUSE > 0 ? Try.PAUSE : pause)
+              : brief && Try.RIDE
+                  ? lease.askedAt() + (reported ? period * 2 / 3 : period + 1)
+                  : nextRenewal(lease.askedAt() + clockOffset, period) - clockOffset;
       if (!lease.isAsking()
           && (lease.isMet() || !blocked)
           && self.reached(self.now() + dueAt - now)) {
-        lease.ask(now, turn);
+        lease.ask(now, turn, named, queued);
       }
     }
   }
@@ -312,9 +351,14 @@ final class ReadLeases {
    * All servers renew at the same moments of the cluster's time, so a few wake-ups serve all of a
    * period's asks and grants.
    */
-  private long nextRenewal(long lastMillis) {
-    long period = self.timing().renewal();
+  private static long nextRenewal(long lastMillis, long period) {
     return (Math.floorDiv(lastMillis + period / 4, period) + 1) * period;
+  }
+
+  /** While most of the panel is not, every member is asked for a lease of its own. */
+  private boolean isPrompt(Lease lease) {
+    long dueAt = Math.max(lease.askedAt(), stalledAt) + self.timing().shortHold();
+    return !lease.isAsking() || !self.reached(self.now() + dueAt - clock.elapsed());
   }
 
   private boolean responds(Lease lease) {

@@ -3,6 +3,7 @@ package dev.ratchet.replication.site;
 import dev.ratchet.model.RunId;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -12,8 +13,11 @@ import java.util.Set;
 final class Reporter {
   final Mate mate;
 
-  /** Itself and its holders. Reporters with equal sets share one, which is then weighed once. */
+  /** Its holders, and with any itself. Reporters with equal sets share one, which is then weighed once. */
   Set<RunId> holders = Set.of();
+
+  /** Those to which it has referred holders. Equal lists are shared too. */
+  List<List<RunId>> panels = List.of();
 
   boolean vouches;
   boolean queued;

@@ -1,6 +1,8 @@
 package dev.ratchet.replication.site;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
@@ -32,6 +34,7 @@ final class SiteLeases {
   final ReadLeases reads;
   final HeldAnswers answers;
   private final LocalRun self;
+  private final Ledger ledger;
   private final Applier applier;
   private final AwakeClock clock;
   private final StorePace storePace;
@@ -49,7 +52,7 @@ final class SiteLeases {
   SiteLeases(LocalRun self, Log log, Applier applier, Peers peers, Tempo tempo) {
     this.self = self;
     this.applier = applier;
-
+    ledger = log.ledger();
     clock = peers.clock();
     storePace = peers.storePace();
     lists = log.ledger().siteLists().of(self.settings().site());
@@ -85,11 +88,12 @@ final class SiteLeases {
         lists.propose(list.proposal(), list.members());
         mate.settled = list.settled() ? list.proposal() : mate.settled;
       }
-      case LeaseAsk _ -> grantor.asked(mate);
+      case LeaseAsk ask -> grantor.asked(mate, ask);
       case Grant grant -> reads.received(mate, grant);
       case Wanted wanted -> grantor.received(mate, wanted);
       case Late late -> {
         grantor.received(late);
+        mayChoose = true;
         for (Mate other : mates.linked()) {
           if (late.runs().contains(other.run()) && other.peer() instanceof Peer peer) {
             peer.namedLate();
@@ -137,11 +141,13 @@ final class SiteLeases {
       mates.tellLists();
       if (gathering.lostGatherer() || mayChoose) {
         mayChoose = false;
-        gathering.choose();
+        gathering.choose(ledger.format() >= Format.SIXTH, grantor::isBarred);
       }
       boolean queued = isQueued(waitsForWan);
-      grantor.grant(queued);
-      if (queued) {
+      grantor.grant(gathering.panel(), queued);
+      reads.askUnder(gathering.panel(), queued);
+      if (queued || (waitsForWan && !gathering.panel().isEmpty())) {
+        // A server that lost its place as a holder now could not show its next floor.
         reads.use();
       }
       report(me);

@@ -2,6 +2,7 @@ package dev.ratchet.replication.wire;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.Position;
@@ -21,17 +22,22 @@ import java.util.List;
 final class LeaseCodec {
   private LeaseCodec() {}
 
-  static void write(LeaseMessage message, ByteWriter out) {
+  static void write(LeaseMessage message, int format, ByteWriter out) {
     switch (message) {
       case KnownList m ->
           m.proposal().write(out.unsignedByte(120).texts(m.members()).flag(m.settled()));
-      case LeaseAsk m -> out.unsignedByte(121).flag(m.lapsed());
+      case LeaseAsk m -> {
+        out.unsignedByte(121).flag(m.urgent());
+        if (format >= Format.SIXTH) {
+          out.list(m.panel(), RunId::write).flag(m.queued());
+        }
+      }
       case Grant m -> {
         out.unsignedByte(122).flag(m.base() != null);
         if (m.base() != null) {
           m.base().write(out);
         }
-        out.list(m.floor(), Position::write).varLong(m.millis()).flag(false);
+        out.list(m.floor(), Position::write).varLong(m.millis()).flag(m.refers());
       }
       case RoundRole m ->
           out.unsignedByte(123).flag(m.follows()).varLong(m.term()).texts(m.unheard());
@@ -39,7 +45,7 @@ final class LeaseCodec {
         out.unsignedByte(124).varLong(m.term()).list(m.heads(), Position::write);
         out.flag(m.vouching() != null);
         if (m.vouching() instanceof Vouching it) {
-          out.list(it.holders(), RunId::write).flag(it.vouches()).flag(it.queued());
+          write(it, format, out);
         }
       }
       case Wanted m -> out.unsignedByte(125).list(m.origins(), RunId::write);
@@ -48,27 +54,41 @@ final class LeaseCodec {
     }
   }
 
-  static LeaseMessage read(int kind, ByteReader in) {
+  private static void write(Vouching vouching, int format, ByteWriter out) {
+    out.list(vouching.holders(), RunId::write);
+    boolean whole = format >= Format.SIXTH;
+    if (whole) {
+      out.list(vouching.panels(), (panel, to) -> to.list(panel, RunId::write));
+    }
+    // Safety rule: panel-stands-in. A gatherer that knows of no panels would wait for none.
+    out.flag(vouching.vouches() && (whole || vouching.panels().isEmpty())).flag(vouching.queued());
+  }
+
+  private static Vouching readVouching(ByteReader in, int format) {
+    return new Vouching(
+        in.list(RunId::read),
+        format >= Format.SIXTH ? in.list(panel -> panel.list(RunId::read)) : List.of(),
+        in.flag(),
+        in.flag());
+  }
+
+  static LeaseMessage read(int kind, ByteReader in, int format) {
     return switch (kind) {
       case 120 -> {
         List<String> members = in.texts();
         boolean settled = in.flag();
         yield new KnownList(Stamp.read(in), members, settled);
       }
-      case 121 -> new LeaseAsk(in.flag());
-      case 122 -> {
-        Grant grant =
-            new Grant(in.flag() ? Position.read(in) : null, in.list(Position::read), in.varLong());
-        // This flag is unused.
-        in.flag();
-        yield grant;
-      }
+      case 121 -> format >= Format.SIXTH
+              ? new LeaseAsk(in.flag(), in.list(RunId::read), in.flag())
+              : new LeaseAsk(in.flag(), List.of(), false);
+      case 122 -> new Grant(in.flag() ? Position.read(in) : null, in.list(Position::read), in.varLong(), in.flag());
       case 123 -> new RoundRole(in.flag(), in.varInt(), in.texts());
       case 124 ->
           new Report(
               in.varInt(),
               in.list(Position::read),
-              in.flag() ? new Vouching(in.list(RunId::read), in.flag(), in.flag()) : null);
+              in.flag() ? readVouching(in, format) : null);
       case 125 -> new Wanted(in.list(RunId::read));
       case 126 -> new Common(in.list(Position::read));
       case 127 -> new Late(in.list(RunId::read));

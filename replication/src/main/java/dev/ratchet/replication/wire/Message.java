@@ -138,11 +138,17 @@ public sealed interface Message {
   /** A proposed list of the site's members, which the receiver's journal may not have yet. */
   record KnownList(Stamp proposal, List<String> members, boolean settled) implements LeaseMessage {}
 
-  /** Asks for a read lease, and says whether the last one has run out. */
-  record LeaseAsk(boolean lapsed) implements LeaseMessage {
+  /**
+   * Asks for a read lease.
+   *
+   * @param urgent the last one has run out, or is short
+   * @param panel whom the sender asks for short leases, from format 6 on; or empty
+   * @param queued as in {@link Vouching}, from format 6 on
+   */
+  record LeaseAsk(boolean urgent, List<RunId> panel, boolean queued) implements LeaseMessage {
     @Override
     public boolean canWait() {
-      return !lapsed;
+      return !urgent;
     }
   }
 
@@ -151,8 +157,9 @@ public sealed interface Message {
    *
    * @param base with a link's first floor, a change that implies all that the floor leaves out
    * @param floor what the sender has come to show since its last one; empty for a renewal
+   * @param refers it counts only beside leases from most of the panel that the ask named
    */
-  record Grant(@Nullable Position base, List<Position> floor, long millis)
+  record Grant(@Nullable Position base, List<Position> floor, long millis, boolean refers)
       implements LeaseMessage {}
 
   /**
@@ -174,10 +181,11 @@ public sealed interface Message {
    * Whom and what the sender's word depends on.
    *
    * @param holders the runs that may hold the sender's lease
+   * @param panels those to which it may have referred a holder, from format 6 on
    * @param vouches false while an earlier run's leases may last
    * @param queued the sender shows no more only because its journal waits for another site
    */
-  record Vouching(List<RunId> holders, boolean vouches, boolean queued) {}
+  record Vouching(List<RunId> holders, List<List<RunId>> panels, boolean vouches, boolean queued) {}
 
   /** Asks that the next report say how much of these origins is shown. */
   record Wanted(List<RunId> origins) implements LeaseMessage {}

@@ -106,7 +106,7 @@ public final class MessageCodec {
         out.flag(m.role() == TreeRole.STANDBY).flag(m.role() == TreeRole.PARENT);
       }
       case LayerMessage m -> LayerCodec.write(m, out);
-      case LeaseMessage m -> LeaseCodec.write(m, out);
+      case LeaseMessage m -> LeaseCodec.write(m, format, out);
       case Relayed m ->
           m.anchor().write(out.unsignedByte(23).varLong(m.receiversUsn()).varLong(m.sendersUsn()));
       case WanNews m -> write(m, out.unsignedByte(140));
@@ -283,7 +283,7 @@ public final class MessageCodec {
       case 16 -> new Compare();
       case 17 -> new Heads(positions(in));
       case 18 -> new Rejection(in.text());
-      case 120, 121, 122, 123, 124, 125, 126, 127 -> LeaseCodec.read(kind, in);
+      case 120, 121, 122, 123, 124, 125, 126, 127 -> LeaseCodec.read(kind, in, format);
       case 23 -> new Relayed(in.varLong(), in.varLong(), Position.read(in));
       case 140 -> wanNews(in);
       case 142 -> new Gather(Position.read(in), format >= Format.SIXTH ? in.varLong() : 0);

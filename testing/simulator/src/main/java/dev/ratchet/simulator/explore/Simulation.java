@@ -216,6 +216,7 @@ public final class Simulation {
         oneOf(100, 250),
         usual.reach(),
         lease,
+        lease / 5,
         Timing.longestElsewhere(lease) + oneOf(1, 1, 50),
         lease / oneOf(2, 3, 8),
         oneOf(200, 500, 5000),
