@@ -55,6 +55,8 @@ public record Timing(
     WanTiming wan,
     LinkTiming links) {
 
+  private static final int PARTS = Integer.getInteger("try.parts", 3);
+
   /** How much faster or slower than true time an uptime may run. Linux slews it by no more. */
   public static final int SLEW_PERCENT = 10;
 
@@ -149,7 +151,7 @@ public record Timing(
 
   /** How often a holder asks the panel. */
   public long shortRenewal() {
-    return Math.ceilDiv(shortLease, 3);
+    return Math.ceilDiv(shortLease, PARTS);
   }
 
   /** Nearly two missed pulses. A word from a peer that has been silent this long has lapsed. */

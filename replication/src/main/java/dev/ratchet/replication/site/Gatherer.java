@@ -49,6 +49,7 @@ final class Gatherer {
   private final AwakeClock clock;
   private final MemberLists lists;
   private final Latecomers latecomers;
+  private final QuorumPace pace = new QuorumPace();
   private final Map<RunId, Reporter> reporters = new LinkedHashMap<>();
   private final Map<String, Reporter> byAddress = new HashMap<>();
   private final Map<RunId, Integer> numbers = new HashMap<>();
@@ -156,7 +157,15 @@ final class Gatherer {
         tell(reporter);
       }
     }
+    pace.expect(clock.awake() - Try.BEHIND - offSiteMillis);
     moved.or(latecomers.advance(offSiteMillis, origin -> origins.get(origin).commonUsn));
+  }
+
+  /** Whether that server lacks a write that a quorum showed a moment ago, and not for the WAN. */
+  boolean isBehind(Mate mate) {
+    return Try.BEHIND > 0 && reporters.get(mate.run()) instanceof Reporter it
+        && !latecomers.waitsForWan(it)
+        && pace.isBehind(it);
   }
 
   /** Whether another server has reported that it shows a change which that run does not. */
@@ -198,6 +207,9 @@ final class Gatherer {
     long shown = ofQuorum(member -> member.head(origin));
     if (shown > Math.min(least, vouched)) {
       latecomers.quorumShows(origin, shown);
+      if (reporters.containsKey(weighed.run)) {
+        pace.quorumShows(origin, shown, clock.awake());
+      }
     }
   }
 

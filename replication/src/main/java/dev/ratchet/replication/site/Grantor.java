@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,9 +153,9 @@ final class Grantor {
    * @param chosen this server's panel
    * @param queued this server shows no more only because its journal waits for another site
    */
-  void grant(List<RunId> chosen, boolean queued) {
+  void grant(List<RunId> chosen, boolean queued, Predicate<Mate> isBehind) {
     panel = chosen;
-    asking.forEach(this::answer);
+    asking.forEach((mate, ask) -> answer(mate, ask, isBehind));
     asking.clear();
     // Safety rules: hold-outlasts-lease, new-run-waits.
     if (holdsMayEnd) {
@@ -179,14 +180,14 @@ final class Grantor {
     }
   }
 
-  private void answer(Mate mate, LeaseAsk ask) {
+  private void answer(Mate mate, LeaseAsk ask, Predicate<Mate> isBehind) {
     Sent sent = sent(mate);
     boolean brief = ask.panel().contains(self.run());
     // Servers change their panels one member at a time, and not all at the same moment.
     if (!brief && Panel.hasMost(ask.panel(), panel::contains)) {
       refer(mate, sent, ask.panel());
     } else {
-      hold(mate, sent, brief, brief && !ask.queued());
+      hold(mate, sent, brief, brief && !ask.queued(), brief && isBehind.test(mate));
     }
   }
 
@@ -202,11 +203,11 @@ final class Grantor {
     }
   }
 
-  private void hold(Mate mate, Sent sent, boolean brief, boolean lapses) {
+  private void hold(Mate mate, Sent sent, boolean brief, boolean lapses, boolean behind) {
     Hold last = holds.get(mate.run());
     boolean renews = last != null && sent.floorTick >= last.sinceTick;
     boolean late =
-        isBarred(mate)
+        behind || isBarred(mate)
             || (brief && self.now() < barredUntil.getOrDefault(mate.run(), Long.MIN_VALUE))
             || (!renews && isGuest(mate) && self.now() - sent.firstAskedAt < probation(mate));
     long sinceTick = last == null ? heads.tick() : last.sinceTick;

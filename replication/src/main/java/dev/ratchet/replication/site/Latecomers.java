@@ -147,7 +147,7 @@ final class Latecomers {
   /**
    * A server that waits is heard asking for leases. Between two waits it applies what has crossed.
    */
-  private boolean waitsForWan(Reporter reporter) {
+  boolean waitsForWan(Reporter reporter) {
     return (reporter.queued || clock.awake() - reporter.queuedUntil < timing.late())
         && !(reporter.mate.peer() instanceof Peer peer && peer.quietMillis() > timing.hold());
   }

@@ -144,7 +144,7 @@ final class SiteLeases {
         gathering.choose(ledger.format() >= Format.SIXTH, grantor::isBarred);
       }
       boolean queued = isQueued(waitsForWan);
-      grantor.grant(gathering.panel(), queued);
+      grantor.grant(gathering.panel(), queued, mate -> gathering.gatherer() instanceof Gatherer it && it.isBehind(mate));
       reads.askUnder(gathering.panel(), queued);
       if (queued || (waitsForWan && !gathering.panel().isEmpty())) {
         // A server that lost its place as a holder now could not show its next floor.

@@ -72,6 +72,16 @@ final class ReadSite implements Observer {
         });
   }
 
+  /** From now on its store alone stands still for that share of the time. */
+  void stallStore(Machine server, double share, long meanMicros) {
+    cluster.world.scheduler.after(
+        (long) (random.nextExponential() * meanMicros / share),
+        () -> {
+          server.hangStore((long) (random.nextExponential() * meanMicros));
+          stallStore(server, share, meanMicros);
+        });
+  }
+
   /** Forgets the waits so far. */
   void beginTiming() {
     reads.clear();
