@@ -9,7 +9,7 @@ package dev.ratchet.replication.port;
  * @param pulse the longest that a link stays silent
  * @param reach a peer that has been silent this long is out of reach
  * @param lease how long a holder may use a grant, from when it asked
- * @param shortLease the same for a grant of the panel
+ * @param shortLease the least that a holder asks of the panel
  * @param hold how long a grantor honours a grant, from when it gave it
  * @param renewal how often a holder asks while clients read
  * @param linger how long it goes on asking after the last request
@@ -55,8 +55,6 @@ public record Timing(
     WanTiming wan,
     LinkTiming links) {
 
-  private static final int PARTS = Integer.getInteger("try.parts", 3);
-
   /** How much faster or slower than true time an uptime may run. Linux slews it by no more. */
   public static final int SLEW_PERCENT = 10;
 
@@ -65,7 +63,7 @@ public record Timing(
           250,
           1500,
           100,
-          Integer.getInteger("try.short", 20),
+          Integer.getInteger("try.short", 12),
           125,
           50,
           500,
@@ -141,17 +139,6 @@ public record Timing(
   /** What the fastest uptime can count while the slowest counts a period. Both round down. */
   public static long longestElsewhere(long millis) {
     return Math.ceilDiv((millis + 1) * (100 + SLEW_PERCENT), 100 - SLEW_PERCENT);
-  }
-
-  /** How long the panel honours a grant. The holder may overlook a millisecond of a pause. */
-  public long shortHold() {
-    // Safety rule: hold-outlasts-lease.
-    return longestElsewhere(shortLease) + 1;
-  }
-
-  /** How often a holder asks the panel. */
-  public long shortRenewal() {
-    return Math.ceilDiv(shortLease, PARTS);
   }
 
   /** Nearly two missed pulses. A word from a peer that has been silent this long has lapsed. */

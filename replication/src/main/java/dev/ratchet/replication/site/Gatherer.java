@@ -48,6 +48,7 @@ final class Gatherer {
   private final LocalRun self;
   private final AwakeClock clock;
   private final MemberLists lists;
+  private final Tempo tempo;
   private final Latecomers latecomers;
   private final QuorumPace pace = new QuorumPace();
   private final Map<RunId, Reporter> reporters = new LinkedHashMap<>();
@@ -69,6 +70,7 @@ final class Gatherer {
     this.self = self;
     this.clock = clock;
     this.lists = lists;
+    this.tempo = tempo;
     latecomers = new Latecomers(self.timing(), clock, tempo, lists, reporters);
   }
 
@@ -136,6 +138,7 @@ final class Gatherer {
             .toList();
     holding.clear();
     latecomers.regroup();
+    pace.clear();
     moved.or(open);
   }
 
@@ -157,7 +160,7 @@ final class Gatherer {
         tell(reporter);
       }
     }
-    pace.expect(clock.awake() - Try.BEHIND - offSiteMillis);
+    pace.expect(clock.awake() - Try.BEHIND - tempo.pauseMillis() - offSiteMillis);
     moved.or(latecomers.advance(offSiteMillis, origin -> origins.get(origin).commonUsn));
   }
 

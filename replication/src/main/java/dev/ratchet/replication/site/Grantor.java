@@ -4,6 +4,7 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.port.Timing;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Grant;
 import dev.ratchet.replication.wire.Message.Late;
@@ -75,7 +76,6 @@ final class Grantor {
 
   private final Map<RunId, Hold> holds = new LinkedHashMap<>();
   private final Map<List<RunId>, Referral> referrals = new LinkedHashMap<>();
-  private final Map<RunId, Long> barredUntil = new HashMap<>();
   private final Map<RunId, Long> lateAt = new HashMap<>();
   private final Map<RunId, Long> notedAt = new HashMap<>();
   private Vouching vouching = new Vouching(List.of(), List.of(), false, false);
@@ -159,13 +159,6 @@ final class Grantor {
     asking.clear();
     // Safety rules: hold-outlasts-lease, new-run-waits.
     if (holdsMayEnd) {
-      if (Try.LAPSE_BAR > 0) {
-        holds.forEach((run, hold) -> {
-          if (hold.lapses && self.now() >= hold.until && !heads.isAllCommon()) {
-            barredUntil.put(run, self.now() + Try.LAPSE_BAR);
-          }
-        });
-      }
       holdersChanged |= holds.values().removeIf(hold -> isEnding(hold) && self.reached(hold.until));
       holdsMayEnd = holds.values().stream().anyMatch(this::isEnding);
     }
@@ -182,12 +175,16 @@ final class Grantor {
 
   private void answer(Mate mate, LeaseAsk ask, Predicate<Mate> isBehind) {
     Sent sent = sent(mate);
-    boolean brief = ask.panel().contains(self.run());
-    // Servers change their panels one member at a time, and not all at the same moment.
-    if (!brief && Panel.hasMost(ask.panel(), panel::contains)) {
+    if (ask.shortMillis() > 0) {
+      long millis = Math.min(ask.shortMillis(), self.timing().lease());
+      // Safety rule: hold-outlasts-lease. The holder may overlook a millisecond of a pause.
+      long holdMillis = Timing.longestElsewhere(millis) + 1;
+      hold(mate, sent, isBehind.test(mate) ? 0 : millis, holdMillis, !ask.queued());
+    } else if (Panel.hasMost(ask.panel(), panel::contains)) {
+      // Servers change their panels one member at a time, and not all at the same moment.
       refer(mate, sent, ask.panel());
     } else {
-      hold(mate, sent, brief, brief && !ask.queued(), brief && isBehind.test(mate));
+      hold(mate, sent, self.timing().lease(), self.timing().hold(), false);
     }
   }
 
@@ -203,19 +200,17 @@ final class Grantor {
     }
   }
 
-  private void hold(Mate mate, Sent sent, boolean brief, boolean lapses, boolean behind) {
+  private void hold(Mate mate, Sent sent, long millis, long holdMillis, boolean lapses) {
     Hold last = holds.get(mate.run());
     boolean renews = last != null && sent.floorTick >= last.sinceTick;
     boolean late =
-        behind || isBarred(mate)
-            || (brief && self.now() < barredUntil.getOrDefault(mate.run(), Long.MIN_VALUE))
+        millis == 0
+            || isBarred(mate)
             || (!renews && isGuest(mate) && self.now() - sent.firstAskedAt < probation(mate));
     long sinceTick = last == null ? heads.tick() : last.sinceTick;
-    long millis = brief ? self.timing().shortLease() : self.timing().lease();
     send(mate, sent, sinceTick, late ? 0 : millis, false);
     if (!late) {
-      // Safety rule: hold-outlasts-lease.
-      long until = self.now() + (brief ? self.timing().shortHold() : self.timing().hold());
+      long until = self.now() + holdMillis;
       keep(new Hold(mate, sinceTick, last == null ? until : Math.max(until, last.until), lapses));
     }
   }

@@ -4,6 +4,7 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
+import dev.ratchet.replication.port.Timing;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Grant;
 import dev.ratchet.replication.wire.Message.LeaseAsk;
@@ -20,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class Lease {
   private static final long NONE = Long.MIN_VALUE / 2;
 
+  /** A short lease is renewed halfway, and a renewal may take twice as long as is usual. */
+  private static final int TRIPS_A_LEASE = 4;
+
+  private static final double TRIP_STEP_MILLIS = 0.25;
+
   final Mate grantor;
 
   /** The changes of its floors that are not shown here, by origin. */
@@ -33,6 +39,10 @@ final class Lease {
 
   private List<RunId> askedPanel = Panel.NONE;
   private List<RunId> referredTo = Panel.NONE;
+
+  /** Each grant of the panel moves it a step, so it follows the median, and no stall sways it. */
+  private double usualTripMillis;
+
   private boolean asking;
   private long askedAt = NONE;
   private long askedTurn;
@@ -43,8 +53,8 @@ final class Lease {
     this.grantor = grantor;
   }
 
-  void ask(long now, long turn, List<RunId> panel, boolean queued) {
-    grantor.send(new LeaseAsk(validUntil <= now || panel.contains(grantor.run()), panel, queued));
+  void ask(long now, long turn, List<RunId> panel, long shortMillis, boolean queued) {
+    grantor.send(new LeaseAsk(validUntil <= now || shortMillis > 0, panel, shortMillis, queued));
     askedPanel = panel;
     asking = true;
     askedAt = now;
@@ -52,12 +62,14 @@ final class Lease {
   }
 
   /** A grant counts for no longer than {@code mostMillis}. */
-  void received(Grant grant, long mostMillis) {
+  void received(Grant grant, long mostMillis, long now) {
     // Safety rule: answer-under-lease.
     if (asking) {
       asking = false;
       grantedTurn = askedTurn;
-
+      if (askedPanel.contains(grantor.run())) {
+        usualTripMillis += Math.signum(now - askedAt - usualTripMillis) * TRIP_STEP_MILLIS;
+      }
       settled = grantor.settled;
       List<RunId> panel = grant.refers() ? askedPanel : Panel.NONE;
       // Safety rule: panel-stands-in.
@@ -104,6 +116,11 @@ final class Lease {
   /** The panel without most of whose own leases this one counts for nothing, if there is one. */
   List<RunId> referredTo() {
     return referredTo;
+  }
+
+  /** The length to ask for, if the grantor is on the panel. */
+  long shortMillis(Timing timing) {
+    return Math.clamp((long) (TRIPS_A_LEASE * usualTripMillis), timing.shortLease(), timing.lease());
   }
 
   List<RunId> askedPanel() {

@@ -27,12 +27,12 @@ final class QuorumPace {
     }
   }
 
-  /** The origin is no longer a server of this site, or every server has caught up with it. */
-  void forget(int origin) {
-    due.remove(origin);
+  /** Or it would come to hold every run that has retired. */
+  void clear() {
+    due.clear();
   }
 
   boolean isBehind(Reporter reporter) {
-    return due.entrySet().stream().anyMatch(it -> reporter.head(it.getKey()) < it.getValue());
+    return due.entrySet().stream().anyMatch(it -> reporter.known.get(it.getKey()) && reporter.head(it.getKey()) < it.getValue());
   }
 }

@@ -137,7 +137,7 @@ final class ReadLeases {
   }
 
   void received(Mate mate, Grant grant) {
-    mate.lease.received(grant, self.timing().lease());
+    mate.lease.received(grant, self.timing().lease(), clock.elapsed());
     leftOut = grant.refers() ? leftOut : grant.millis() == 0;
     stale = true;
   }
@@ -307,7 +307,7 @@ final class ReadLeases {
    */
   private void renew() {
     long now = clock.elapsed();
-    stalledAt = self.overdueMillis() > self.timing().shortRenewal() ? now : stalledAt;
+    stalledAt = self.overdueMillis() > self.timing().shortLease() / 2 ? now : stalledAt;
     boolean reported = Try.RIDE && seenTick != heads.tick();
     seenTick = heads.tick();
     boolean blocked =
@@ -332,7 +332,8 @@ final class ReadLeases {
           (first != null && !lease.covers(first.turn, first.since))
               || !named.equals(lease.askedPanel());
       boolean brief = named.contains(lease.grantor.run());
-      long period = brief ? self.timing().shortRenewal() : self.timing().renewal();
+      long shortMillis = brief ? lease.shortMillis(self.timing()) : 0;
+      long period = brief ? shortMillis / 2 : self.timing().renewal();
       long dueAt =
           urgent
               ? lease.askedAt() + (brief && Try.PAUSE > 0 ? Try.PAUSE : pause)
@@ -342,7 +343,7 @@ final class ReadLeases {
       if (!lease.isAsking()
           && (lease.isMet() || !blocked)
           && self.reached(self.now() + dueAt - now)) {
-        lease.ask(now, turn, named, queued);
+        lease.ask(now, turn, named, shortMillis, queued);
       }
     }
   }
@@ -357,7 +358,7 @@ final class ReadLeases {
 
   /** While most of the panel is not, every member is asked for a lease of its own. */
   private boolean isPrompt(Lease lease) {
-    long dueAt = Math.max(lease.askedAt(), stalledAt) + self.timing().shortHold();
+    long dueAt = Math.max(lease.askedAt(), stalledAt) + 2 * lease.shortMillis(self.timing());
     return !lease.isAsking() || !self.reached(self.now() + dueAt - clock.elapsed());
   }
 

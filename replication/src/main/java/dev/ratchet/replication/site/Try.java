@@ -11,7 +11,7 @@ final class Try {
   static final int LAG = Integer.getInteger("try.lag", 0);
   static final int PAUSE = Integer.getInteger("try.pause", 0);
 
-  static final int BEHIND = Integer.getInteger("try.behind", 0);
+  static final int BEHIND = Integer.getInteger("try.behind", 6);
 
   private Try() {}
 }

@@ -29,7 +29,7 @@ final class LeaseCodec {
       case LeaseAsk m -> {
         out.unsignedByte(121).flag(m.urgent());
         if (format >= Format.SIXTH) {
-          out.list(m.panel(), RunId::write).flag(m.queued());
+          out.list(m.panel(), RunId::write).varLong(m.shortMillis()).flag(m.queued());
         }
       }
       case Grant m -> {
@@ -80,8 +80,8 @@ final class LeaseCodec {
         yield new KnownList(Stamp.read(in), members, settled);
       }
       case 121 -> format >= Format.SIXTH
-              ? new LeaseAsk(in.flag(), in.list(RunId::read), in.flag())
-              : new LeaseAsk(in.flag(), List.of(), false);
+              ? new LeaseAsk(in.flag(), in.list(RunId::read), in.varLong(), in.flag())
+              : new LeaseAsk(in.flag(), List.of(), 0, false);
       case 122 -> new Grant(in.flag() ? Position.read(in) : null, in.list(Position::read), in.varLong(), in.flag());
       case 123 -> new RoundRole(in.flag(), in.varInt(), in.texts());
       case 124 ->

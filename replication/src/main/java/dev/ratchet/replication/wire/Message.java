@@ -143,9 +143,10 @@ public sealed interface Message {
    *
    * @param urgent the last one has run out, or is short
    * @param panel whom the sender asks for short leases, from format 6 on; or empty
+   * @param shortMillis the length that it wants, if the receiver is one of those; or 0
    * @param queued as in {@link Vouching}, from format 6 on
    */
-  record LeaseAsk(boolean urgent, List<RunId> panel, boolean queued) implements LeaseMessage {
+  record LeaseAsk(boolean urgent, List<RunId> panel, long shortMillis, boolean queued) implements LeaseMessage {
     @Override
     public boolean canWait() {
       return !urgent;
