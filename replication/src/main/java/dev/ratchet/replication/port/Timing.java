@@ -10,6 +10,7 @@ package dev.ratchet.replication.port;
  * @param reach a peer that has been silent this long is out of reach
  * @param lease how long a holder may use a grant, from when it asked
  * @param shortLease the least that a holder asks of the panel
+ * @param referral the same as {@code lease} for a grant that refers to the panel
  * @param hold how long a grantor honours a grant, from when it gave it
  * @param renewal how often a holder asks while clients read
  * @param linger how long it goes on asking after the last request
@@ -32,6 +33,7 @@ public record Timing(
     long reach,
     long lease,
     long shortLease,
+    long referral,
     long hold,
     long renewal,
     long linger,
@@ -64,6 +66,7 @@ public record Timing(
           1500,
           100,
           Integer.getInteger("try.short", 12),
+          Integer.getInteger("try.referral", 200),
           125,
           50,
           500,
@@ -97,7 +100,8 @@ public record Timing(
         lease,
         longestElsewhere(lease),
         hold);
-    Orderings.ascend("a short lease can be renewed, and is the shorter", 2, shortLease, lease);
+    Orderings.ascend("a short lease can be renewed, and a referral is the longest", 2, shortLease, lease, referral);
+    long longestHold = longestHold(hold, referral);
     Orderings.ascend(
         "a late server is found within a lease, and stays out for longer",
         0,
@@ -105,8 +109,8 @@ public record Timing(
         lease,
         probation);
     Orderings.ascend("a member that pulses is never dropped", 0, pulse, rescue, reach, drop);
-    Orderings.ascend("a request outwaits a rescue", rescue + hold, request, answer);
-    Orderings.ascend("a ballot outlasts the leases that it waits out", hold, ballot);
+    Orderings.ascend("a request outwaits a rescue", rescue + longestHold, request, answer);
+    Orderings.ascend("a ballot outlasts the leases that it waits out", longestHold, ballot);
     Orderings.ascend("leases outlast a pause between requests", renewal, linger);
     Orderings.ascend(
         "a write outwaits the pause with which a cut begins",
@@ -139,6 +143,21 @@ public record Timing(
   /** What the fastest uptime can count while the slowest counts a period. Both round down. */
   public static long longestElsewhere(long millis) {
     return Math.ceilDiv((millis + 1) * (100 + SLEW_PERCENT), 100 - SLEW_PERCENT);
+  }
+
+  /** How long a grantor honours a grant of that length. Its holder may overlook a millisecond. */
+  public static long holdFor(long leaseMillis) {
+    // Safety rule: hold-outlasts-lease.
+    return longestElsewhere(leaseMillis) + 1;
+  }
+
+  /** No grant of any kind is in use after this long. */
+  public long longestHold() {
+    return longestHold(hold, referral);
+  }
+
+  private static long longestHold(long hold, long referral) {
+    return Math.max(hold, holdFor(referral));
   }
 
   /** Nearly two missed pulses. A word from a peer that has been silent this long has lapsed. */

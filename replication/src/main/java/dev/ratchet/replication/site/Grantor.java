@@ -166,7 +166,7 @@ final class Grantor {
         referrals
             .entrySet()
             .removeIf(it -> !it.getKey().equals(panel) && self.reached(it.getValue().until));
-    boolean vouches = self.reached(self.now() - self.ageMillis() + self.timing().hold());
+    boolean vouches = self.reached(self.now() - self.ageMillis() + self.timing().longestHold());
     if (holdersChanged || vouches != vouching.vouches() || queued != vouching.queued()) {
       holdersChanged = false;
       vouching = new Vouching(List.copyOf(holds.keySet()), List.copyOf(referrals.keySet()), vouches, queued);
@@ -177,9 +177,7 @@ final class Grantor {
     Sent sent = sent(mate);
     if (ask.shortMillis() > 0) {
       long millis = Math.min(ask.shortMillis(), self.timing().lease());
-      // Safety rule: hold-outlasts-lease. The holder may overlook a millisecond of a pause.
-      long holdMillis = Timing.longestElsewhere(millis) + 1;
-      hold(mate, sent, isBehind.test(mate) ? 0 : millis, holdMillis, !ask.queued());
+      hold(mate, sent, isBehind.test(mate) ? 0 : millis, Timing.holdFor(millis), !ask.queued());
     } else if (Panel.hasMost(ask.panel(), panel::contains)) {
       // Servers change their panels one member at a time, and not all at the same moment.
       refer(mate, sent, ask.panel());
@@ -192,9 +190,9 @@ final class Grantor {
     // Safety rule: panel-stands-in.
     Referral last = referrals.get(named);
     long sinceTick = last == null ? heads.tick() : last.sinceTick;
-    referrals.put(named, new Referral(sinceTick, self.now() + self.timing().hold()));
+    referrals.put(named, new Referral(sinceTick, self.now() + self.timing().longestHold()));
     holdersChanged |= last == null;
-    send(mate, sent, sinceTick, self.timing().lease(), true);
+    send(mate, sent, sinceTick, self.timing().referral(), true);
     if (holds.get(mate.run()) instanceof Hold own) {
       keep(new Hold(mate, own.sinceTick, own.until, true));
     }

@@ -184,7 +184,7 @@ final class MemberChanges {
       Map<String, Poll.Answer> counted = new LinkedHashMap<>(answers);
       counted.keySet().retainAll(agreed);
       beginPoll(proposal, counted);
-    } else if (self.reached(polledAt + self.timing().hold())) {
+    } else if (self.reached(polledAt + self.timing().longestHold())) {
       log.originate(0, new MemberRecord.Settled(site, proposal));
       proposal = null;
       self.note(Notice.SITE_WHOLE, "the site's members are now " + String.join(", ", proposed));

@@ -9,6 +9,7 @@ import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.link.Tempo;
+import dev.ratchet.replication.port.Timing;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Grant;
 import java.util.ArrayDeque;
@@ -75,7 +76,6 @@ final class ReadLeases {
   private List<RunId> panel = Panel.NONE;
   private boolean queued;
   private long stalledAt;
-  private long seenTick;
   private boolean stale = true;
   private boolean started;
   private boolean readsAlone;
@@ -137,7 +137,7 @@ final class ReadLeases {
   }
 
   void received(Mate mate, Grant grant) {
-    mate.lease.received(grant, self.timing().lease(), clock.elapsed());
+    mate.lease.received(grant, grant.refers() ? self.timing().referral() : self.timing().lease(), clock.elapsed());
     leftOut = grant.refers() ? leftOut : grant.millis() == 0;
     stale = true;
   }
@@ -308,8 +308,6 @@ final class ReadLeases {
   private void renew() {
     long now = clock.elapsed();
     stalledAt = self.overdueMillis() > self.timing().shortLease() / 2 ? now : stalledAt;
-    boolean reported = Try.RIDE && seenTick != heads.tick();
-    seenTick = heads.tick();
     boolean blocked =
         validUntil <= now
             && leases.values().stream().anyMatch(lease -> !lease.isMet())
@@ -331,15 +329,11 @@ final class ReadLeases {
       boolean urgent =
           (first != null && !lease.covers(first.turn, first.since))
               || !named.equals(lease.askedPanel());
-      boolean brief = named.contains(lease.grantor.run());
-      long shortMillis = brief ? lease.shortMillis(self.timing()) : 0;
-      long period = brief ? shortMillis / 2 : self.timing().renewal();
+      long shortMillis = named.contains(lease.grantor.run()) ? lease.shortMillis(self.timing()) : 0;
       long dueAt =
           urgent
-              ? lease.askedAt() + (brief && Try.PAUSE > 0 ? Try.PAUSE : pause)
-              : brief && Try.RIDE
-                  ? lease.askedAt() + (reported ? period * 2 / 3 : period + 1)
-                  : nextRenewal(lease.askedAt() + clockOffset, period) - clockOffset;
+              ? lease.askedAt() + pause
+              : nextRenewal(lease.askedAt() + clockOffset, periodOf(lease, shortMillis)) - clockOffset;
       if (!lease.isAsking()
           && (lease.isMet() || !blocked)
           && self.reached(self.now() + dueAt - now)) {
@@ -354,6 +348,13 @@ final class ReadLeases {
    */
   private static long nextRenewal(long lastMillis, long period) {
     return (Math.floorDiv(lastMillis + period / 4, period) + 1) * period;
+  }
+
+  /** A referral has as long for its renewal as an ordinary lease. */
+  private long periodOf(Lease lease, long shortMillis) {
+    Timing timing = self.timing();
+    long extra = lease.referredTo().isEmpty() ? 0 : timing.referral() - timing.lease();
+    return shortMillis > 0 ? shortMillis / 2 : timing.renewal() + extra;
   }
 
   /** While most of the panel is not, every member is asked for a lease of its own. */

@@ -22,8 +22,8 @@ class BrokenLeaseRulesTest extends BrokenRules {
             "LeaseHistoriesTest.aSlowServerNeverAnswersWithoutASavedWrite",
             new Patch(
                 "Gatherer",
-                "byHolders.computeIfAbsent(member.holders, shownByAll)",
-                "member.head(origin)")),
+                "byHolders.computeIfAbsent(it.holders, shownByAll)",
+                "it.head(origin)")),
         rule(
             "a grant of no length covers only earlier requests",
             SiteShowsSavedWrites.NAME,
@@ -73,7 +73,7 @@ class BrokenLeaseRulesTest extends BrokenRules {
             "a new run waits out the last one's leases",
             SiteShowsSavedWrites.NAME,
             "MemberHistoriesTest.aRestartedMemberHonoursTheLeasesOfItsLastRun",
-            new Patch("Grantor", "self.ageMillis() + self.timing().hold()", "self.ageMillis()")),
+            new Patch("Grantor", "self.ageMillis() + self.timing().longestHold()", "self.ageMillis()")),
         rule(
             "an answer waits until what it depends on is common",
             SiteShowsSavedWrites.NAME,
@@ -123,7 +123,7 @@ class BrokenLeaseRulesTest extends BrokenRules {
             "a new list waits out the old leases",
             SiteShowsSavedWrites.NAME,
             "MemberHistoriesTest.aNewListCountsOnlyOnceTheOldLeasesHaveRunOut",
-            new Patch("MemberChanges", "polledAt + self.timing().hold()", "polledAt")),
+            new Patch("MemberChanges", "polledAt + self.timing().longestHold()", "polledAt")),
         rule(
             "a reader shows the settlement of the list that it goes by",
             SiteShowsSavedWrites.NAME,
