@@ -104,8 +104,10 @@ final class Gathering {
                 || now - peer.quietMillis() > silent.getValue());
     boolean small = mates.addresses().size() < Tempo.SMALL_SITE;
     List<Mate> ranked = rank(small);
+    List<Mate> others = new ArrayList<>(ranked);
+    Collections.rotate(others, Try.RIDE ? 0 : -GATHERERS);
     List<RunId> first =
-        ranked.stream().filter(isLate.negate()).limit(Try.ALL_PAIRS ? 99 : Panel.SIZE).map(Mate::run).sorted().toList();
+        others.stream().filter(isLate.negate()).limit(Try.ALL_PAIRS ? 99 : Panel.SIZE).map(Mate::run).sorted().toList();
     panel = panels && Panel.SIZE > 0 && lists.members().size() >= Try.LEAST && first.size() >= Panel.SIZE ? first : Panel.NONE;
     List<Mate> best = small ? forSmallSite(ranked) : forLargeSite(ranked);
     followedSince.keySet().retainAll(best);

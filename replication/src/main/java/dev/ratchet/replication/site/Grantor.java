@@ -35,7 +35,7 @@ final class Grantor {
   private static final long NOTE_MILLIS = 60_000;
 
   /** Further reports wait for the gatherer's next word, so that its queue stays short. */
-  static final int MOST_UNANSWERED = 3;
+  static final int MOST_UNANSWERED = Integer.getInteger("try.un", 3);
 
   /**
    * A server that is no member must keep up for this many probations, from its first ask too.

@@ -24,7 +24,7 @@ final class Lease {
   /** A short lease is renewed halfway, and a renewal may take twice as long as is usual. */
   private static final int TRIPS_A_LEASE = 4;
 
-  private static final double TRIP_STEP_MILLIS = 0.25;
+  private static final double STEP = 1.125;
 
   final Mate grantor;
 
@@ -41,7 +41,7 @@ final class Lease {
   private List<RunId> referredTo = Panel.NONE;
 
   /** Each grant of the panel moves it a step, so it follows the median, and no stall sways it. */
-  private double usualTripMillis;
+  private double usualTripMillis = 1;
 
   private boolean asking;
   private long askedAt = NONE;
@@ -68,7 +68,7 @@ final class Lease {
       asking = false;
       grantedTurn = askedTurn;
       if (askedPanel.contains(grantor.run())) {
-        usualTripMillis += Math.signum(now - askedAt - usualTripMillis) * TRIP_STEP_MILLIS;
+        usualTripMillis = Math.max(1, usualTripMillis * (now - askedAt > usualTripMillis ? STEP : 1 / STEP));
       }
       settled = grantor.settled;
       List<RunId> panel = grant.refers() ? askedPanel : Panel.NONE;
@@ -118,9 +118,13 @@ final class Lease {
     return referredTo;
   }
 
-  /** The length to ask for, if the grantor is on the panel. */
+  /** The length to ask for, if the grantor is on the panel. Doubling keeps renewals on one beat. */
   long shortMillis(Timing timing) {
-    return Math.clamp((long) (TRIPS_A_LEASE * usualTripMillis), timing.shortLease(), timing.lease());
+    long millis = timing.shortLease();
+    while (millis < TRIPS_A_LEASE * usualTripMillis) {
+      millis *= 2;
+    }
+    return Math.min(millis, timing.lease());
   }
 
   List<RunId> askedPanel() {
