@@ -334,6 +334,10 @@ public final class Peer {
     return stalls.lags();
   }
 
+  public boolean isSwamped() {
+    return stalls.isSwamped();
+  }
+
   /** Whether it can be given a role. */
   public boolean isFit() {
     return isServing() && !lags();

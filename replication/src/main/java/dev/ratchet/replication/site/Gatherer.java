@@ -4,6 +4,8 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
+import dev.ratchet.replication.link.Fitness;
+import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Common;
@@ -47,10 +49,11 @@ final class Gatherer {
 
   private final LocalRun self;
   private final AwakeClock clock;
+  private final Fitness fitness;
   private final MemberLists lists;
   private final Tempo tempo;
   private final Latecomers latecomers;
-  private final QuorumPace pace = new QuorumPace();
+  private final Laggards laggards;
   private final Map<RunId, Reporter> reporters = new LinkedHashMap<>();
   private final Map<String, Reporter> byAddress = new HashMap<>();
   private final Map<RunId, Integer> numbers = new HashMap<>();
@@ -66,12 +69,14 @@ final class Gatherer {
 
   private List<Members> inForce = List.of();
 
-  Gatherer(LocalRun self, AwakeClock clock, MemberLists lists, Tempo tempo) {
+  Gatherer(LocalRun self, Peers peers, MemberLists lists, Tempo tempo) {
     this.self = self;
-    this.clock = clock;
+    clock = peers.clock();
+    fitness = peers.fitness();
     this.lists = lists;
     this.tempo = tempo;
     latecomers = new Latecomers(self.timing(), clock, tempo, lists, reporters);
+    laggards = new Laggards(clock, reporters, latecomers::waitsForWan);
   }
 
   void received(Mate mate, Report report) {
@@ -138,7 +143,6 @@ final class Gatherer {
             .toList();
     holding.clear();
     latecomers.regroup();
-    pace.clear();
     moved.or(open);
   }
 
@@ -147,7 +151,7 @@ final class Gatherer {
   }
 
   /** {@code offSiteMillis} is how long a write waits for another site in any case. */
-  void advance(long offSiteMillis) {
+  void advance(List<RunId> panel, long offSiteMillis) {
     if (!moved.isEmpty() && lists.settled() != null) {
       reporters.values().forEach(this::askForUnknown);
       for (int origin = moved.nextSetBit(0); origin >= 0; origin = moved.nextSetBit(origin + 1)) {
@@ -160,15 +164,9 @@ final class Gatherer {
         tell(reporter);
       }
     }
-    pace.expect(clock.awake() - Try.BEHIND - tempo.pauseMillis() - offSiteMillis);
+    long lease = self.timing().shortLease();
+    laggards.advance(panel, lease / 2 + tempo.pauseMillis() + offSiteMillis, lease);
     moved.or(latecomers.advance(offSiteMillis, origin -> origins.get(origin).commonUsn));
-  }
-
-  /** Whether that server lacks a write that a quorum showed a moment ago, and not for the WAN. */
-  boolean isBehind(Mate mate) {
-    return Try.BEHIND > 0 && reporters.get(mate.run()) instanceof Reporter it
-        && !latecomers.waitsForWan(it)
-        && pace.isBehind(it);
   }
 
   /** Whether another server has reported that it shows a change which that run does not. */
@@ -211,7 +209,7 @@ final class Gatherer {
     if (shown > Math.min(least, vouched)) {
       latecomers.quorumShows(origin, shown);
       if (reporters.containsKey(weighed.run)) {
-        pace.quorumShows(origin, shown, clock.awake());
+        laggards.quorumShows(origin, shown);
       }
     }
   }
@@ -266,7 +264,7 @@ final class Gatherer {
     long sign = self.timing().late() / 2;
     boolean waits = follower.mate.peer() != null && !owed.isEmpty();
     if (!news.isEmpty()
-        || follower.unanswered >= Grantor.MOST_UNANSWERED
+        || follower.unanswered >= Grantor.mostUnanswered(fitness.isSwamped())
         || (waits && clock.reached(follower.toldAt + sign))) {
       follower.mate.send(new Common(news));
       follower.toldAt = clock.awake();

@@ -27,7 +27,7 @@ final class Gathering {
   private static final int FIRST_LEAF = 5;
 
   /** A large site has two, so that no write waits while one of them stalls. */
-  private static final int GATHERERS = Try.GATHERERS;
+  private static final int GATHERERS = 2;
 
   private final LocalRun self;
   private final Peers peers;
@@ -104,11 +104,7 @@ final class Gathering {
                 || now - peer.quietMillis() > silent.getValue());
     boolean small = mates.addresses().size() < Tempo.SMALL_SITE;
     List<Mate> ranked = rank(small);
-    List<Mate> others = new ArrayList<>(ranked);
-    Collections.rotate(others, Try.RIDE ? 0 : -GATHERERS);
-    List<RunId> first =
-        others.stream().filter(isLate.negate()).limit(Try.ALL_PAIRS ? 99 : Panel.SIZE).map(Mate::run).sorted().toList();
-    panel = panels && Panel.SIZE > 0 && lists.members().size() >= Try.LEAST && first.size() >= Panel.SIZE ? first : Panel.NONE;
+    panel = panels && lists.members().size() > Panel.SIZE ? panelOf(ranked, isLate) : Panel.NONE;
     List<Mate> best = small ? forSmallSite(ranked) : forLargeSite(ranked);
     followedSince.keySet().retainAll(best);
     best.forEach(mate -> followedSince.putIfAbsent(mate, now));
@@ -117,7 +113,7 @@ final class Gathering {
             && (followedSince.containsKey(me)
                 || mates.linked().stream().anyMatch(mate -> mate.role.follows()));
     if (gathers != (gatherer != null)) {
-      gatherer = gathers ? new Gatherer(self, peers.clock(), lists, tempo) : null;
+      gatherer = gathers ? new Gatherer(self, peers, lists, tempo) : null;
       term++;
     }
     tell(me);
@@ -136,6 +132,15 @@ final class Gathering {
     }
     usable.sort(Comparator.comparingInt(this::unheardBy));
     return usable;
+  }
+
+  /** The gatherers have enough to do, and come last. */
+  private static List<RunId> panelOf(List<Mate> ranked, Predicate<Mate> isLate) {
+    List<Mate> others = new ArrayList<>(ranked);
+    Collections.rotate(others, -GATHERERS);
+    List<RunId> first =
+        others.stream().filter(isLate.negate()).limit(Panel.SIZE).map(Mate::run).sorted().toList();
+    return first.size() == Panel.SIZE ? first : Panel.NONE;
   }
 
   /** Each server gathers for itself, which spares every write a hop. */

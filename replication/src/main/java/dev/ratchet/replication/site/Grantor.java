@@ -6,6 +6,7 @@ import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Timing;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.wire.Message.Lagging;
 import dev.ratchet.replication.wire.Message.Grant;
 import dev.ratchet.replication.wire.Message.Late;
 import dev.ratchet.replication.wire.Message.LeaseAsk;
@@ -18,7 +19,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,7 @@ final class Grantor {
   private static final long NOTE_MILLIS = 60_000;
 
   /** Further reports wait for the gatherer's next word, so that its queue stays short. */
-  static final int MOST_UNANSWERED = Integer.getInteger("try.un", 3);
+  private static final int MOST_UNANSWERED = 3;
 
   /**
    * A server that is no member must keep up for this many probations, from its first ask too.
@@ -80,6 +80,8 @@ final class Grantor {
   private final Map<RunId, Long> notedAt = new HashMap<>();
   private Vouching vouching = new Vouching(List.of(), List.of(), false, false);
   private List<RunId> panel = Panel.NONE;
+  private List<RunId> behind = List.of();
+  private long behindUntil;
   private boolean holdersChanged;
   private boolean holdsMayEnd;
 
@@ -101,6 +103,12 @@ final class Grantor {
 
   void received(Mate gatherer, Wanted wanted) {
     sent(gatherer).wanted.addAll(wanted.origins());
+  }
+
+  /** The last word of any gatherer counts, and not for long, since that one may have stalled. */
+  void received(Lagging news) {
+    behind = news.runs();
+    behindUntil = self.now() + 2 * self.timing().shortLease();
   }
 
   void received(Late late) {
@@ -153,9 +161,9 @@ final class Grantor {
    * @param chosen this server's panel
    * @param queued this server shows no more only because its journal waits for another site
    */
-  void grant(List<RunId> chosen, boolean queued, Predicate<Mate> isBehind) {
+  void grant(List<RunId> chosen, boolean queued) {
     panel = chosen;
-    asking.forEach((mate, ask) -> answer(mate, ask, isBehind));
+    asking.forEach(this::answer);
     asking.clear();
     // Safety rules: hold-outlasts-lease, new-run-waits.
     if (holdsMayEnd) {
@@ -173,11 +181,12 @@ final class Grantor {
     }
   }
 
-  private void answer(Mate mate, LeaseAsk ask, Predicate<Mate> isBehind) {
+  private void answer(Mate mate, LeaseAsk ask) {
     Sent sent = sent(mate);
     if (ask.shortMillis() > 0) {
       long millis = Math.min(ask.shortMillis(), self.timing().lease());
-      hold(mate, sent, isBehind.test(mate) ? 0 : millis, Timing.holdFor(millis), !ask.queued());
+      boolean lags = self.now() < behindUntil && behind.contains(mate.run());
+      hold(mate, sent, lags ? 0 : millis, Timing.holdFor(millis), !ask.queued());
     } else if (Panel.hasMost(ask.panel(), panel::contains)) {
       // Servers change their panels one member at a time, and not all at the same moment.
       refer(mate, sent, ask.panel());
@@ -231,6 +240,11 @@ final class Grantor {
     }
   }
 
+  /** Each turn of a swamped gatherer keeps its own clients waiting, and so is to be short. */
+  static int mostUnanswered(boolean swamped) {
+    return swamped ? 1 : MOST_UNANSWERED;
+  }
+
   void heardFrom(Mate gatherer) {
     sent(gatherer).unanswered = 0;
   }
@@ -241,7 +255,7 @@ final class Grantor {
     Sent sent = sent(gatherer);
     boolean sameHolders = vouching.equals(sent.vouching);
     if ((sent.reportTick == heads.tick() && sameHolders && sent.wanted.isEmpty())
-        || (sent.unanswered >= MOST_UNANSWERED
+        || (sent.unanswered >= mostUnanswered(gatherer.isSwamped())
             && !self.reached(sent.reportedAt + self.timing().late() / 2))) {
       return;
     }

@@ -78,7 +78,7 @@ final class Latecomers {
   /** Returns the origins that are still held up, and so have to be probed again. */
   BitSet advance(long offSiteMillis, IntToLongFunction commonUsn) {
     findStragglers(Beat.MILLIS + 2 * tempo.pauseMillis() + offSiteMillis);
-    long lateMillis = (Try.LAG > 0 ? Try.LAG + offSiteMillis : timing.late()) + 2 * tempo.pauseMillis();
+    long lateMillis = timing.late() + 2 * tempo.pauseMillis();
     BitSet heldUp = new BitSet();
     while (!probes.isEmpty() && clock.reached(probes.element().at + lateMillis)) {
       judge(probes.remove(), commonUsn, heldUp);

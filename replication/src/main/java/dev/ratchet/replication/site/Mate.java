@@ -74,6 +74,10 @@ final class Mate {
     return peer != null && peer.lags();
   }
 
+  boolean isSwamped() {
+    return peer != null && peer.isSwamped();
+  }
+
   boolean isClosed() {
     return peer != null && peer.isClosed();
   }

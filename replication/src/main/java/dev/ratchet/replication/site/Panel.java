@@ -11,7 +11,7 @@ import java.util.function.Predicate;
  * journal/a-panel-grants-short-leases.md.
  */
 final class Panel {
-  static final int SIZE = Try.PANEL;
+  static final int SIZE = 3;
   static final List<RunId> NONE = List.of();
 
   private Panel() {}

@@ -324,7 +324,7 @@ final class ReadLeases {
 
     long pause = Math.max(PAUSE_MILLIS, tempo.pauseMillis() / 2);
     long clockOffset = self.clock().millis() - now;
-    List<RunId> named = Try.ALL_PAIRS || isTrueOfMost(panel, this::isPrompt) ? panel : Panel.NONE;
+    List<RunId> named = isTrueOfMost(panel, this::isPrompt) ? panel : Panel.NONE;
     for (Lease lease : leases.values()) {
       boolean urgent =
           (first != null && !lease.covers(first.turn, first.since))

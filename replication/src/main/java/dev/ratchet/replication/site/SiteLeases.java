@@ -11,6 +11,7 @@ import dev.ratchet.replication.link.StorePace;
 import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.log.Applier;
 import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.wire.Message.Lagging;
 import dev.ratchet.replication.wire.Message.Common;
 import dev.ratchet.replication.wire.Message.Grant;
 import dev.ratchet.replication.wire.Message.KnownList;
@@ -91,6 +92,7 @@ final class SiteLeases {
       case LeaseAsk ask -> grantor.asked(mate, ask);
       case Grant grant -> reads.received(mate, grant);
       case Wanted wanted -> grantor.received(mate, wanted);
+      case Lagging behind -> grantor.received(behind);
       case Late late -> {
         grantor.received(late);
         mayChoose = true;
@@ -144,7 +146,7 @@ final class SiteLeases {
         gathering.choose(ledger.format() >= Format.SIXTH, grantor::isBarred);
       }
       boolean queued = isQueued(waitsForWan);
-      grantor.grant(gathering.panel(), queued, mate -> gathering.gatherer() instanceof Gatherer it && it.isBehind(mate));
+      grantor.grant(gathering.panel(), queued);
       reads.askUnder(gathering.panel(), queued);
       if (queued || (waitsForWan && !gathering.panel().isEmpty())) {
         // A server that lost its place as a holder now could not show its next floor.
@@ -153,7 +155,7 @@ final class SiteLeases {
       report(me);
       mates.linked().forEach(this::report);
       if (gathering.gatherer() instanceof Gatherer gatherer) {
-        gatherer.advance(offSiteMillis);
+        gatherer.advance(gathering.panel(), offSiteMillis);
       }
       storePace.measure(
           applier, () -> gathering.gatherer() instanceof Gatherer it && it.isOutrun(self.run()));

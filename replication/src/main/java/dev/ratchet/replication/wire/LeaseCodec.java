@@ -6,6 +6,7 @@ import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.wire.Message.Lagging;
 import dev.ratchet.replication.wire.Message.Common;
 import dev.ratchet.replication.wire.Message.Grant;
 import dev.ratchet.replication.wire.Message.KnownList;
@@ -51,6 +52,7 @@ final class LeaseCodec {
       case Wanted m -> out.unsignedByte(125).list(m.origins(), RunId::write);
       case Common m -> out.unsignedByte(126).list(m.heads(), Position::write);
       case Late m -> out.unsignedByte(127).list(m.runs(), RunId::write);
+      case Lagging m -> out.unsignedByte(128).list(m.runs(), RunId::write);
     }
   }
 
@@ -92,6 +94,7 @@ final class LeaseCodec {
       case 125 -> new Wanted(in.list(RunId::read));
       case 126 -> new Common(in.list(Position::read));
       case 127 -> new Late(in.list(RunId::read));
+      case 128 -> new Lagging(in.list(RunId::read));
       default -> throw new IllegalArgumentException("no lease message has the kind " + kind);
     };
   }

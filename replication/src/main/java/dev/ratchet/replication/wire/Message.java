@@ -77,6 +77,11 @@ public sealed interface Message {
   record Stalls(int percent, boolean lags) implements Message {
     public static final Stalls NONE = new Stalls(0, false);
 
+    /** Whether it is overdue for most of the time. */
+    public boolean isSwamped() {
+      return percent > 50;
+    }
+
     @Override
     public boolean canWait() {
       return true;
@@ -196,6 +201,9 @@ public sealed interface Message {
 
   /** These runs lag behind a quorum, so their leases are not to be extended. */
   record Late(List<RunId> runs) implements LeaseMessage {}
+
+  /** For the panel, from format 6 on: only these runs lag behind a quorum at this moment. */
+  record Lagging(List<RunId> runs) implements LeaseMessage {}
 
   /** What gets a site's changes into a second site. */
   sealed interface OffSiteMessage extends SiteMessage {}

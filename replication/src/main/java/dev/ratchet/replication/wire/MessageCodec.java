@@ -283,7 +283,7 @@ public final class MessageCodec {
       case 16 -> new Compare();
       case 17 -> new Heads(positions(in));
       case 18 -> new Rejection(in.text());
-      case 120, 121, 122, 123, 124, 125, 126, 127 -> LeaseCodec.read(kind, in, format);
+      case 120, 121, 122, 123, 124, 125, 126, 127, 128 -> LeaseCodec.read(kind, in, format);
       case 23 -> new Relayed(in.varLong(), in.varLong(), Position.read(in));
       case 140 -> wanNews(in);
       case 142 -> new Gather(Position.read(in), format >= Format.SIXTH ? in.varLong() : 0);

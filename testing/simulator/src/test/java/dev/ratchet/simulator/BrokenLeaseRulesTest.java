@@ -82,6 +82,47 @@ class BrokenLeaseRulesTest extends BrokenRules {
   }
 
   @TestFactory
+  List<DynamicTest> panel() {
+    return List.of(
+        onPanel(
+            "a referral counts only beside the panel's leases",
+            "aServerThatGoesOnAskingWhileItsStoreStandsStillLosesItsLeases",
+            new Patch("ReadLeases", "&& isBacked(lease, counts)", "")),
+        onPanel(
+            "a member that refers waits for the panel",
+            "aServerThatGoesOnAskingWhileItsStoreStandsStillLosesItsLeases",
+            new Patch("Gatherer", "byPanels.computeIfAbsent(it.panels, heldByMost)", "Long.MAX_VALUE")),
+        onPanel(
+            "a lease that has lapsed is followed by a floor",
+            "aServerThatGoesOnAskingWhileItsStoreStandsStillLosesItsLeases",
+            new Patch("Grantor", "sent.floorTick >= heldSinceTick", "sent.floorTick != NOT_YET")),
+        onPanel(
+            "it takes most of the panel",
+            "aServerThatHearsOneOfThePanelTurnsToTheMembers",
+            new Patch("Panel", "panel.size() / 2 + 1", "1")),
+        onPanel(
+            "a member waits for its last panel until the referrals have ended",
+            "aPanelThatIsCutOffWithAReaderIsOutwaited",
+            new Patch("Grantor", "self.now() + self.timing().longestHold()", "self.now() + self.timing().hold()")),
+        onPanel(
+            "a lease does not inherit a referral's length",
+            "aLeaseThatReplacesAReferralDoesNotInheritItsLength",
+            new Patch("Lease", "panel.equals(referredTo) ? validUntil : NONE", "validUntil")),
+        onPanel(
+            "a short hold allows for a slow uptime and a fast one",
+            "aShortLeaseOnTheSlowestClockEndsBeforeItsHoldOnTheFastest",
+            new Patch("Grantor", "Timing.holdFor(millis)", "millis")),
+        onPanel(
+            "a short pause counts too",
+            "aShortPauseThatOnlyTheWallClockShowsEndsAShortLease",
+            new Patch("AwakeClock", "JUMP_MILLIS = 1;", "JUMP_MILLIS = 20;")));
+  }
+
+  private DynamicTest onPanel(String name, String story, Patch patch) {
+    return rule(name, SiteShowsSavedWrites.NAME, "PanelHistoriesTest." + story, patch);
+  }
+
+  @TestFactory
   List<DynamicTest> members() {
     return List.of(
         rule(

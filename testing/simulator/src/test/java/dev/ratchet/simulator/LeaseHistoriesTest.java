@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 
 /** What clients with no session token see within one site. */
 class LeaseHistoriesTest {
-  private static final long LONGEST_DELAY = 150 * MILLISECOND;
   private static final long PROMPT = 10 * MILLISECOND;
 
   private final Story story = Story.of(5);
@@ -161,7 +160,7 @@ class LeaseHistoriesTest {
       assertThat(story.send("B", null).succeeded()).isTrue();
       story.seconds(0.001);
     }
-    assertThat(story.cluster.now() - began).isBetween(100 * MILLISECOND, LONGEST_DELAY);
+    assertThat(story.cluster.now() - began).isBetween(10 * MILLISECOND, 20 * MILLISECOND);
     for (int i = 0; i < 100; i++) {
       assertThat(story.timeToSave("B")).isLessThan(PROMPT);
       story.seconds(0.1);
@@ -269,8 +268,27 @@ class LeaseHistoriesTest {
     assertThat(story.shows("C", write.fact())).isTrue();
   }
 
+  /** Its witnesses' links stay open and silent, so it does not replace them at once. */
   @Test
   void aServerThatCanShowNothingHoldsReadsBackWhileItsSiteGoesOnSaving() {
+    Story site = Story.of(7);
+    site.seconds(4);
+    for (String witness : List.of("C", "E")) {
+      site.stall("D", witness);
+      site.stall(witness, "D");
+    }
+    site.seconds(1);
+    site.save("A");
+
+    SimRequest read = site.send("D", null);
+    site.seconds(0.6);
+    assertThat(site.status("D").witnessInReach()).isFalse();
+    assertThat(read.answered()).isFalse();
+    site.settle();
+  }
+
+  @Test
+  void aServerWhoseJournalHangsHoldsReadsBackUntilItIsCured() {
     story.network("ABD CE");
     story.until(() -> story.members("D").equals("ABD"));
     // Or its new witnesses would count at once.

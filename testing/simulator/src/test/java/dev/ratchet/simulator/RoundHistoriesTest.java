@@ -15,6 +15,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The rounds in which a site learns what all of it shows. */
 class RoundHistoriesTest {
@@ -36,20 +38,22 @@ class RoundHistoriesTest {
     story.settle();
   }
 
-  @Test
-  void onlyAReadThatANewChangeHasTouchedWaitsForTheSite() {
-    Story story = Story.of(5);
+  /** The larger site has short leases. */
+  @ParameterizedTest
+  @CsvSource({"3, C, 0.05, 0.1", "5, E, 0.002, 0.015"})
+  void onlyAReadThatANewChangeHasTouchedWaitsForTheSite(int servers, String frozen, double held, double rest) {
+    Story story = Story.of(servers);
     story.seconds(4);
-    List.of("B", "E").forEach(story::warm);
-    story.server("E").pause();
+    List.of("B", frozen).forEach(story::warm);
+    story.server(frozen).pause();
     Fact write = story.strand("A");
     assertThat(story.shows("B", write)).isTrue();
 
     SimRequest touched = story.cluster.readAll(story.server("B"));
     assertThat(story.send("B", null).succeeded()).isTrue();
-    story.seconds(0.05);
+    story.seconds(held);
     assertThat(touched.answered()).isFalse();
-    story.seconds(0.1);
+    story.seconds(rest);
     assertThat(touched.succeeded()).isTrue();
     story.settle();
   }
@@ -73,7 +77,7 @@ class RoundHistoriesTest {
   }
 
   @Test
-  void aSiteOfWritersReportsToOneServer() {
+  void aSiteOfWritersReportsToTwoServers() {
     Story story = Story.of(23);
     story.seconds(10);
     Set<Machine> reportedTo = new HashSet<>();
@@ -91,7 +95,7 @@ class RoundHistoriesTest {
     }
     story.seconds(0.1);
     assertThat(writes).allMatch(SimRequest::succeeded);
-    assertThat(reportedTo).hasSize(1);
+    assertThat(reportedTo).hasSize(2);
   }
 
   @Test

@@ -375,7 +375,7 @@ final class Story {
     return addresses.stream().map(Story::letter).sorted().collect(Collectors.joining());
   }
 
-  private static String letter(String address) {
+  static String letter(String address) {
     return Character.toString('A' + Integer.parseInt(address.substring(1)));
   }
 }
