@@ -10,7 +10,7 @@ package dev.ratchet.replication.port;
  * @param reach a peer that has been silent this long is out of reach
  * @param lease how long a holder may use a grant, from when it asked
  * @param shortLease the least that a holder asks of the panel
- * @param referral the same as {@code lease} for a grant that refers to the panel
+ * @param referral the most that it may use a grant that refers to the panel
  * @param hold how long a grantor honours a grant, from when it gave it
  * @param renewal how often a holder asks while clients read
  * @param linger how long it goes on asking after the last request
@@ -66,7 +66,7 @@ public record Timing(
           1500,
           100,
           12,
-          200,
+          160,
           125,
           50,
           500,

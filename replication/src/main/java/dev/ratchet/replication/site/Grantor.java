@@ -199,12 +199,24 @@ final class Grantor {
     // Safety rule: panel-stands-in.
     Referral last = referrals.get(named);
     long sinceTick = last == null ? heads.tick() : last.sinceTick;
-    referrals.put(named, new Referral(sinceTick, self.now() + self.timing().longestHold()));
+    long millis = referralMillis();
+    long until = self.now() + Timing.holdFor(millis);
+    referrals.put(named, new Referral(sinceTick, last == null ? until : Math.max(until, last.until)));
     holdersChanged |= last == null;
-    send(mate, sent, sinceTick, self.timing().referral(), true);
+    send(mate, sent, sinceTick, millis, true);
     if (holds.get(mate.run()) instanceof Hold own) {
       keep(new Hold(mate, own.sinceTick, own.until, true));
     }
+  }
+
+  /**
+   * A change may be waiting for a panel that is about to be replaced. Referrals then shrink, so that
+   * it waits no longer for their end than it would for a late holder.
+   */
+  private long referralMillis() {
+    Timing timing = self.timing();
+    long waited = heads.uncommonMillis() * timing.lease() / timing.hold();
+    return Math.max(timing.lease(), timing.referral() - waited);
   }
 
   private void hold(Mate mate, Sent sent, long millis, long holdMillis, boolean lapses) {

@@ -9,7 +9,6 @@ import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.link.Tempo;
-import dev.ratchet.replication.port.Timing;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Grant;
 import java.util.ArrayDeque;
@@ -330,10 +329,7 @@ final class ReadLeases {
           (first != null && !lease.covers(first.turn, first.since))
               || !named.equals(lease.askedPanel());
       long shortMillis = named.contains(lease.grantor.run()) ? lease.shortMillis(self.timing()) : 0;
-      long dueAt =
-          urgent
-              ? lease.askedAt() + pause
-              : nextRenewal(lease.askedAt() + clockOffset, periodOf(lease, shortMillis)) - clockOffset;
+      long dueAt = urgent ? lease.askedAt() + pause : nextRenewal(lease, shortMillis, clockOffset) - clockOffset;
       if (!lease.isAsking()
           && (lease.isMet() || !blocked)
           && self.reached(self.now() + dueAt - now)) {
@@ -346,15 +342,14 @@ final class ReadLeases {
    * All servers renew at the same moments of the cluster's time, so a few wake-ups serve all of a
    * period's asks and grants.
    */
-  private static long nextRenewal(long lastMillis, long period) {
-    return (Math.floorDiv(lastMillis + period / 4, period) + 1) * period;
-  }
-
-  /** A referral has as long for its renewal as an ordinary lease. */
-  private long periodOf(Lease lease, long shortMillis) {
-    Timing timing = self.timing();
-    long extra = lease.referredTo().isEmpty() ? 0 : timing.referral() - timing.lease();
-    return shortMillis > 0 ? shortMillis / 2 : timing.renewal() + extra;
+  private long nextRenewal(Lease lease, long shortMillis, long clockOffset) {
+    long period = shortMillis > 0 ? shortMillis / 2 : self.timing().renewal();
+    if (!lease.referredTo().isEmpty()) {
+      // Referrals are most of the traffic, and differ in length. Each is used nearly to its end.
+      long beat = Math.ceilDiv(self.timing().renewal(), 2);
+      return (Math.floorDiv(lease.validUntil() + clockOffset - 1, beat) - 1) * beat;
+    }
+    return (Math.floorDiv(lease.askedAt() + clockOffset + period / 4, period) + 1) * period;
   }
 
   /** While most of the panel is not, every member is asked for a lease of its own. */

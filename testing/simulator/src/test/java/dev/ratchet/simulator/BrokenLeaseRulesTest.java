@@ -103,7 +103,7 @@ class BrokenLeaseRulesTest extends BrokenRules {
         onPanel(
             "a member waits for its last panel until the referrals have ended",
             "aPanelThatIsCutOffWithAReaderIsOutwaited",
-            new Patch("Grantor", "self.now() + self.timing().longestHold()", "self.now() + self.timing().hold()")),
+            new Patch("Grantor", "self.reached(it.getValue().until)", "true")),
         onPanel(
             "a lease does not inherit a referral's length",
             "aLeaseThatReplacesAReferralDoesNotInheritItsLength",
@@ -111,7 +111,7 @@ class BrokenLeaseRulesTest extends BrokenRules {
         onPanel(
             "a short hold allows for a slow uptime and a fast one",
             "aShortLeaseOnTheSlowestClockEndsBeforeItsHoldOnTheFastest",
-            new Patch("Grantor", "Timing.holdFor(millis)", "millis")),
+            new Patch("Grantor", "Timing.holdFor(millis), !ask.queued()", "millis, !ask.queued()")),
         onPanel(
             "a short pause counts too",
             "aShortPauseThatOnlyTheWallClockShowsEndsAShortLease",

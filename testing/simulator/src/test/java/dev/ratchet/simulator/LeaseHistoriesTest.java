@@ -268,21 +268,20 @@ class LeaseHistoriesTest {
     assertThat(story.shows("C", write.fact())).isTrue();
   }
 
-  /** Its witnesses' links stay open and silent, so it does not replace them at once. */
+  /** D is sound, and gets its leases. It still hears its witnesses, and so keeps them for 3 s. */
   @Test
   void aServerThatCanShowNothingHoldsReadsBackWhileItsSiteGoesOnSaving() {
     Story site = Story.of(7);
     site.seconds(4);
-    for (String witness : List.of("C", "E")) {
-      site.stall("D", witness);
-      site.stall(witness, "D");
-    }
+    List.of("C", "E").forEach(witness -> site.stall("D", witness));
     site.seconds(1);
-    site.save("A");
+    Fact write = site.save("A");
 
     SimRequest read = site.send("D", null);
     site.seconds(0.6);
-    assertThat(site.status("D").witnessInReach()).isFalse();
+    assertThat(site.witnesses("D")).isEqualTo("CE");
+    assertThat(site.server("D").held().get(write.index())).isTrue();
+    assertThat(site.shows("D", write)).isFalse();
     assertThat(read.answered()).isFalse();
     site.settle();
   }

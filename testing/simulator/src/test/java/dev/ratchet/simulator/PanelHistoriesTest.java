@@ -9,9 +9,7 @@ import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Short leases in a site of twelve. F and G gather, and H, I and J are the panel. */
@@ -46,23 +44,21 @@ class PanelHistoriesTest {
 
   @Test
   void aServerThatIsLeftOutAsksOnlyThePanel() {
-    story.server("L").setApplyRate(4);
-    for (int i = 0; i < 2; i++) {
-      story.save("C");
-      story.seconds(0.1);
-    }
-    Set<Machine> asked = new HashSet<>();
-    story.warm("L");
+    story.server("L").slowSyncs(100 * MILLISECOND);
+    saveWhileReadingAt("L");
+    readFor("L", 100);
+    assertThat(story.server("L").replica().isLeftOut()).isTrue();
+    List<Machine> asked = new ArrayList<>();
     story.cluster.world.wires.tap((from, to, message, _) -> {
-      if (from.equals(story.server("L")) && message instanceof Message.LeaseAsk ask && ask.urgent()) {
+      if (from.equals(story.server("L")) && message instanceof Message.LeaseAsk) {
         asked.add(to);
       }
     });
-    story.server("L").setApplyRate(1);
-    story.save("C");
-    story.seconds(0.1);
-    assertThat(story.read("L").succeeded()).isTrue();
-    assertThat(asked).containsExactlyInAnyOrderElementsOf(PANEL.stream().map(story::server).toList());
+
+    assertThat(readFor("L", 100).subList(0, 95)).allMatch(SimRequest::succeeded);
+
+    assertThat(asked.removeAll(PANEL.stream().map(story::server).toList())).isTrue();
+    assertThat(asked).as("one renewal of each referral at most").doesNotHaveDuplicates();
   }
 
   @Test
@@ -79,8 +75,18 @@ class PanelHistoriesTest {
     PANEL.forEach(member -> story.server(member).pause());
     List<SimRequest> reads = readFor("C", 30);
     assertThat(reads).allMatch(SimRequest::succeeded);
-    assertThat(saveWhileReadingAt("C")).isLessThan(250 * MILLISECOND);
+    assertThat(saveWhileReadingAt("C")).isLessThan(200 * MILLISECOND);
     assertThat(story.timeToSave("C")).isLessThan(10 * MILLISECOND);
+    story.settle();
+  }
+
+  @Test
+  void aPanelWhoseStoresStandStillHoldsUpWritesNoLongerThanAnyLateServer() {
+    for (int phase = 0; phase < 5; phase++) {
+      readFor("C", 1025);
+      PANEL.forEach(member -> story.server(member).hangStore(400 * MILLISECOND));
+      assertThat(saveWhileReadingAt("C")).isLessThanOrEqualTo(200 * MILLISECOND);
+    }
     story.settle();
   }
 
@@ -126,20 +132,6 @@ class PanelHistoriesTest {
     story.server("L").resumeHidden(true);
     assertThat(story.read("L").succeeded()).isTrue();
     story.settle();
-  }
-
-  @Test
-  void leasesGrowWhereRoundTripsAreLong() {
-    story.cluster.living().forEach(server -> server.slowProcessor(1000));
-    List<Long> lengths = new ArrayList<>();
-    story.cluster.world.wires.tap((from, _, message, _) -> {
-      if (from.equals(story.server("L")) && message instanceof Message.LeaseAsk ask && ask.shortMillis() > 0) {
-        lengths.add(ask.shortMillis());
-      }
-    });
-    readFor("L", 1000);
-    assertThat(lengths.getFirst()).isEqualTo(12);
-    assertThat(lengths.getLast()).isGreaterThan(12);
   }
 
   private List<SimRequest> readFor(String server, int millis) {

@@ -57,7 +57,7 @@ final class ReadSite implements Observer {
         });
   }
 
-  /** From now on its host takes that share of its time. */
+  /** From now on its host takes that share of its time, in which it is sent no requests. */
   void steal(Machine server, double share) {
     cluster.world.scheduler.after(
         (long) (random.nextExponential() * MEAN_STALL * (1 - share) / share),

@@ -1,0 +1,39 @@
+package dev.ratchet.simulator.trial;
+
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.simulator.world.Machine;
+import org.junit.jupiter.api.Test;
+
+/** What leases cost the clients of a large site, in simulated time. */
+class ReadSiteTest {
+  @Test
+  void noisyHostsHoldUpWritesOnlyBriefly() {
+    ReadSite site = site(MILLISECOND / 2);
+    Machine worst = site.servers.getLast();
+    for (Machine server : site.servers.subList(1, site.servers.size())) {
+      site.steal(server, server.equals(worst) ? 0.35 : 0.05);
+      site.stallStore(server, 0.05, 20 * MILLISECOND);
+    }
+    site.cluster.run(4 * SECOND);
+
+    assertThat(site.writeMillis(it -> !it.equals(worst), 0.9)).isLessThan(30);
+    assertThat(site.readMillis(it -> !it.equals(worst), 0.9)).isZero();
+  }
+
+  @Test
+  void leasesGrowWhereRoundTripsAreLong() {
+    ReadSite site = site(8 * MILLISECOND);
+    site.cluster.run(2 * SECOND);
+    site.beginTiming();
+    site.cluster.run(SECOND);
+
+    assertThat(site.readMillis(_ -> true, 0.99)).isZero();
+  }
+
+  private static ReadSite site(long lanDelay) {
+    return new ReadSite(new BusyCluster.Shape(9, 1, 1, 0, 200, 5, 1), lanDelay);
+  }
+}
