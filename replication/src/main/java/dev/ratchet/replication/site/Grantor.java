@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Grants leases, and reports what this server shows and who holds one. A grant is a promise that
  * this server vouches for no change that the holder lacks, until the lease has run out.
  *
- * <p>A holder stays one after that, unless it is late or its link has closed. So a server that has
- * been idle needs no new floor, which it might be unable to show while its journal waits for a WAN.
+ * <p>A short lease of the {@link Panel} then lapses. Any other holder stays one, unless it is late or
+ * its link has closed. So does one whose journal waits for a WAN, since it could show no new floor.
  */
 final class Grantor {
   private static final long NOT_YET = -1;

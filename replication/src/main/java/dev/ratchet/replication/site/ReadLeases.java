@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Says when this server may answer: while a quorum's leases prove that it shows every common
  * change. Leases are renewed only while clients read, so an idle site is silent.
  *
- * <p>A server that is left out has to ask after each request. It takes no single mate's word that
+ * <p>A server that is left out has to ask after each request, though only the {@link Panel} if there is one. It takes no single mate's word that
  * it is current, since a pause may have left that mate with leases that only seem valid.
  */
 final class ReadLeases {
