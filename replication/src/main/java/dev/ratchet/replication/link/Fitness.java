@@ -128,11 +128,6 @@ public final class Fitness {
     return cause != Cause.NONE;
   }
 
-  /** What its mates have been told, and see as {@link Peer#isSwamped}. */
-  public boolean isSwamped() {
-    return toldHome.isSwamped();
-  }
-
   /** Whether the network has just held it up, however its peers fared. */
   public boolean losesPackets() {
     return turns.losesPackets();

@@ -334,8 +334,9 @@ public final class Peer {
     return stalls.lags();
   }
 
+  /** Whether its turns are overdue for most of the time. */
   public boolean isSwamped() {
-    return stalls.isSwamped();
+    return stalls.percent() > 50;
   }
 
   /** Whether it can be given a role. */

@@ -4,8 +4,6 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
-import dev.ratchet.replication.link.Fitness;
-import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.Common;
@@ -49,7 +47,6 @@ final class Gatherer {
 
   private final LocalRun self;
   private final AwakeClock clock;
-  private final Fitness fitness;
   private final MemberLists lists;
   private final Tempo tempo;
   private final Latecomers latecomers;
@@ -69,10 +66,9 @@ final class Gatherer {
 
   private List<Members> inForce = List.of();
 
-  Gatherer(LocalRun self, Peers peers, MemberLists lists, Tempo tempo) {
+  Gatherer(LocalRun self, AwakeClock clock, MemberLists lists, Tempo tempo) {
     this.self = self;
-    clock = peers.clock();
-    fitness = peers.fitness();
+    this.clock = clock;
     this.lists = lists;
     this.tempo = tempo;
     latecomers = new Latecomers(self.timing(), clock, tempo, lists, reporters);
@@ -264,7 +260,7 @@ final class Gatherer {
     long sign = self.timing().late() / 2;
     boolean waits = follower.mate.peer() != null && !owed.isEmpty();
     if (!news.isEmpty()
-        || follower.unanswered >= Grantor.mostUnanswered(fitness.isSwamped())
+        || follower.unanswered >= Grantor.MOST_UNANSWERED
         || (waits && clock.reached(follower.toldAt + sign))) {
       follower.mate.send(new Common(news));
       follower.toldAt = clock.awake();

@@ -113,7 +113,7 @@ final class Gathering {
             && (followedSince.containsKey(me)
                 || mates.linked().stream().anyMatch(mate -> mate.role.follows()));
     if (gathers != (gatherer != null)) {
-      gatherer = gathers ? new Gatherer(self, peers, lists, tempo) : null;
+      gatherer = gathers ? new Gatherer(self, peers.clock(), lists, tempo) : null;
       term++;
     }
     tell(me);

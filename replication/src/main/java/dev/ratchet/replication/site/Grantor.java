@@ -35,7 +35,7 @@ final class Grantor {
   private static final long NOTE_MILLIS = 60_000;
 
   /** Further reports wait for the gatherer's next word, so that its queue stays short. */
-  private static final int MOST_UNANSWERED = 3;
+  static final int MOST_UNANSWERED = 3;
 
   /**
    * A server that is no member must keep up for this many probations, from its first ask too.
@@ -252,11 +252,6 @@ final class Grantor {
     }
   }
 
-  /** Each turn of a swamped gatherer keeps its own clients waiting, and so is to be short. */
-  static int mostUnanswered(boolean swamped) {
-    return swamped ? 1 : MOST_UNANSWERED;
-  }
-
   void heardFrom(Mate gatherer) {
     sent(gatherer).unanswered = 0;
   }
@@ -265,10 +260,12 @@ final class Grantor {
   void report(Mate gatherer) {
     // Safety rule: site-shows-first.
     Sent sent = sent(gatherer);
+    // Each long turn of a swamped gatherer keeps its own clients waiting.
+    boolean waits =
+        sent.unanswered >= MOST_UNANSWERED || (gatherer.told.follows() && gatherer.isSwamped());
     boolean sameHolders = vouching.equals(sent.vouching);
     if ((sent.reportTick == heads.tick() && sameHolders && sent.wanted.isEmpty())
-        || (sent.unanswered >= mostUnanswered(gatherer.isSwamped())
-            && !self.reached(sent.reportedAt + self.timing().late() / 2))) {
+        || (waits && !self.reached(sent.reportedAt + self.timing().late() / 2))) {
       return;
     }
     List<Position> news =

@@ -77,11 +77,6 @@ public sealed interface Message {
   record Stalls(int percent, boolean lags) implements Message {
     public static final Stalls NONE = new Stalls(0, false);
 
-    /** Whether it is overdue for most of the time. */
-    public boolean isSwamped() {
-      return percent > 50;
-    }
-
     @Override
     public boolean canWait() {
       return true;
