@@ -147,7 +147,7 @@ final class Gatherer {
   }
 
   /** {@code offSiteMillis} is how long a write waits for another site in any case. */
-  void advance(List<RunId> panel, long offSiteMillis) {
+  void advance(List<RunId> panel, long offSiteMillis, long usualRoundMillis) {
     if (!moved.isEmpty() && lists.settled() != null) {
       reporters.values().forEach(this::askForUnknown);
       for (int origin = moved.nextSetBit(0); origin >= 0; origin = moved.nextSetBit(origin + 1)) {
@@ -161,7 +161,7 @@ final class Gatherer {
       }
     }
     long lease = self.timing().shortLease();
-    laggards.advance(panel, lease / 2 + tempo.pauseMillis() + offSiteMillis, lease);
+    laggards.advance(panel, Math.max(lease / 2, Integer.getInteger("try.lag", 2) * usualRoundMillis) + tempo.pauseMillis() + offSiteMillis, lease);
     moved.or(latecomers.advance(offSiteMillis, origin -> origins.get(origin).commonUsn));
   }
 

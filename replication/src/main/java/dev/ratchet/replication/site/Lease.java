@@ -24,7 +24,8 @@ final class Lease {
   /** A short lease is renewed halfway, and a renewal may take twice as long as is usual. */
   private static final int TRIPS_A_LEASE = 4;
 
-  private static final double STEP = 1.125;
+  /** In a site that is slow all over, a shorter one would only make every reader wait too. */
+  static final int ROUNDS_A_LEASE = Integer.getInteger("try.rounds", 2);
 
   final Mate grantor;
 
@@ -40,9 +41,7 @@ final class Lease {
   private List<RunId> askedPanel = Panel.NONE;
   private List<RunId> referredTo = Panel.NONE;
 
-  /** Each grant of the panel moves it a step, so it follows the median, and no stall sways it. */
-  private double usualTripMillis = 1;
-
+  private final UsualTime trip = new UsualTime();
   private boolean asking;
   private long askedAt = NONE;
   private long askedTurn;
@@ -68,7 +67,7 @@ final class Lease {
       asking = false;
       grantedTurn = askedTurn;
       if (askedPanel.contains(grantor.run())) {
-        usualTripMillis = Math.max(1, usualTripMillis * (now - askedAt > usualTripMillis ? STEP : 1 / STEP));
+        trip.took(now - askedAt);
       }
       settled = grantor.settled;
       List<RunId> panel = grant.refers() ? askedPanel : Panel.NONE;
@@ -119,9 +118,9 @@ final class Lease {
   }
 
   /** The length to ask for, if the grantor is on the panel. Doubling keeps renewals on one beat. */
-  long shortMillis(Timing timing) {
+  long shortMillis(Timing timing, long usualRoundMillis) {
     long millis = timing.shortLease();
-    while (millis < TRIPS_A_LEASE * usualTripMillis) {
+    while (millis < Math.max(TRIPS_A_LEASE * trip.millis(), ROUNDS_A_LEASE * usualRoundMillis)) {
       millis *= 2;
     }
     return Math.min(millis, timing.lease());

@@ -328,7 +328,7 @@ final class ReadLeases {
       boolean urgent =
           (first != null && !lease.covers(first.turn, first.since))
               || !named.equals(lease.askedPanel());
-      long shortMillis = named.contains(lease.grantor.run()) ? lease.shortMillis(self.timing()) : 0;
+      long shortMillis = named.contains(lease.grantor.run()) ? lease.shortMillis(self.timing(), heads.usualRoundMillis()) : 0;
       long dueAt = urgent ? lease.askedAt() + pause : nextRenewal(lease, shortMillis, clockOffset) - clockOffset;
       if (!lease.isAsking()
           && (lease.isMet() || !blocked)
@@ -354,7 +354,7 @@ final class ReadLeases {
 
   /** While most of the panel is not, every member is asked for a lease of its own. */
   private boolean isPrompt(Lease lease) {
-    long dueAt = Math.max(lease.askedAt(), stalledAt) + 2 * lease.shortMillis(self.timing());
+    long dueAt = Math.max(lease.askedAt(), stalledAt) + 2 * lease.shortMillis(self.timing(), heads.usualRoundMillis());
     return !lease.isAsking() || !self.reached(self.now() + dueAt - clock.elapsed());
   }
 

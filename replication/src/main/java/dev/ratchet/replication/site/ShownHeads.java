@@ -50,6 +50,7 @@ final class ShownHeads {
   private final Map<RunId, Long> common = new HashMap<>();
   private final Deque<Stretch> unshown = new ArrayDeque<>();
   private final Deque<Stretch> uncommon = new ArrayDeque<>();
+  private final UsualTime round = new UsualTime();
   private long vectorTick;
   private long tick;
   private long stretchTick;
@@ -166,10 +167,15 @@ final class ShownHeads {
   /** A gatherer says that those changes are common. */
   void common(List<Position> heads) {
     heads.forEach(head -> common.merge(head.run(), head.usn(), Math::max));
+    long waited = uncommonMillis();
+    int before = uncommon.size();
     while (!uncommon.isEmpty() && uncommon.element().heads.stream().allMatch(this::isCommon)) {
       Stretch stretch = uncommon.remove();
       moveBase(stretch);
       commonUsn = Math.max(commonUsn, stretch.lastUsn);
+    }
+    if (uncommon.size() < before) {
+      round.took(waited);
     }
     commonUsn = Math.max(commonUsn, common.getOrDefault(self.run(), -1L));
   }
@@ -186,6 +192,11 @@ final class ShownHeads {
   /** How long the oldest change that is not common has been shown here. */
   long uncommonMillis() {
     return uncommon.isEmpty() ? 0 : clock.awake() - uncommon.element().shownAt;
+  }
+
+  /** How long a change is usually shown here before it is common. A server that lags sees little. */
+  long usualRoundMillis() {
+    return round.millis();
   }
 
   boolean isAllCommon() {

@@ -155,7 +155,7 @@ final class SiteLeases {
       report(me);
       mates.linked().forEach(this::report);
       if (gathering.gatherer() instanceof Gatherer gatherer) {
-        gatherer.advance(gathering.panel(), offSiteMillis);
+        gatherer.advance(gathering.panel(), offSiteMillis, heads.usualRoundMillis());
       }
       storePace.measure(
           applier, () -> gathering.gatherer() instanceof Gatherer it && it.isOutrun(self.run()));
