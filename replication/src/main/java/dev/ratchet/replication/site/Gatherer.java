@@ -161,7 +161,8 @@ final class Gatherer {
       }
     }
     long lease = self.timing().shortLease();
-    laggards.advance(panel, Math.max(lease / 2, Integer.getInteger("try.lag", 2) * usualRoundMillis) + tempo.pauseMillis() + offSiteMillis, lease);
+    long usualLag = Lease.ROUNDS_A_LEASE * usualRoundMillis;
+    laggards.advance(panel, Math.max(lease / 2, usualLag) + tempo.pauseMillis() + offSiteMillis, lease);
     moved.or(latecomers.advance(offSiteMillis, origin -> origins.get(origin).commonUsn));
   }
 

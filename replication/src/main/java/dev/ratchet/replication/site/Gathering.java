@@ -27,7 +27,7 @@ final class Gathering {
   private static final int FIRST_LEAF = 5;
 
   /** A large site has two, so that no write waits while one of them stalls. */
-  private static final int GATHERERS = Integer.getInteger("try.gatherers", 2);
+  private static final int GATHERERS = 2;
 
   private final LocalRun self;
   private final Peers peers;

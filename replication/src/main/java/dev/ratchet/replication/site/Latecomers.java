@@ -128,7 +128,10 @@ final class Latecomers {
 
   private void findStragglers(long lagMillis) {
     while (!freshProbes.isEmpty() && clock.reached(freshProbes.element().at + lagMillis)) {
-      stragglers.probed(lacking(freshProbes.remove()), clock.awake());
+      Set<RunId> missed = lacking(freshProbes.remove());
+      // Its roles may be what swamps a server. It finds that out itself, and gives them up.
+      missed.removeIf(run -> reporters.get(run) instanceof Reporter it && it.mate.isSwamped());
+      stragglers.probed(missed, clock.awake());
     }
   }
 

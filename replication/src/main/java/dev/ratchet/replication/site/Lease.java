@@ -25,7 +25,7 @@ final class Lease {
   private static final int TRIPS_A_LEASE = 4;
 
   /** In a site that is slow all over, a shorter one would only make every reader wait too. */
-  static final int ROUNDS_A_LEASE = Integer.getInteger("try.rounds", 2);
+  static final int ROUNDS_A_LEASE = 2;
 
   final Mate grantor;
 

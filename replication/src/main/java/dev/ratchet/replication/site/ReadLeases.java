@@ -37,6 +37,9 @@ final class ReadLeases {
   /** Paces the asks of a server whose leases have no length. */
   private static final long PAUSE_MILLIS = 2;
 
+  /** A few swamped members are left in peace. That is half as many as a quorum can do without. */
+  private static final int LEASES_A_SPARE = 6;
+
   private static final long NEVER = Long.MAX_VALUE / 2;
 
   /** It has passed when either of the host's clocks says so. */
@@ -324,10 +327,14 @@ final class ReadLeases {
     long pause = Math.max(PAUSE_MILLIS, tempo.pauseMillis() / 2);
     long clockOffset = self.clock().millis() - now;
     List<RunId> named = isTrueOfMost(panel, this::isPrompt) ? panel : Panel.NONE;
+    int spare = leases.size() / LEASES_A_SPARE;
     for (Lease lease : leases.values()) {
       boolean urgent =
           (first != null && !lease.covers(first.turn, first.since))
               || !named.equals(lease.askedPanel());
+      if (!urgent && lease.grantor.isSwamped() && !lease.referredTo().isEmpty() && spare-- > 0) {
+        continue;
+      }
       long shortMillis = named.contains(lease.grantor.run()) ? lease.shortMillis(self.timing(), heads.usualRoundMillis()) : 0;
       long dueAt = urgent ? lease.askedAt() + pause : nextRenewal(lease, shortMillis, clockOffset) - clockOffset;
       if (!lease.isAsking()

@@ -209,12 +209,13 @@ class TrimHistoriesTest {
 
   @Test
   void aFullServerKeepsWhatAnotherMayLack() {
-    Story story = Story.of(5, SHORT_RETENTION, FEW_LAYERS);
+    Story story = Story.of(5, SHORT_RETENTION);
     story.network("AB CDE");
     long usn = fillA(story);
     story.save("C");
     story.network("ABCD E");
     story.seconds(10);
+    assertThat(story.notices("A", Notice.RESEEDING)).as("it has the same journal").isZero();
     assertThat(story.status("A").trimmedUsn()).isLessThan(usn);
   }
 
