@@ -13,13 +13,13 @@ A lease did two jobs. It proved that the holder knows the site's list of members
 
 | Grant | From | Lasts | Its grantor vouches only for what is shown by |
 |---|---|---|---|
-| Short | Each of a *panel* of three members | 12 ms, doubled until it is four usual round trips. The hold, of 17 ms, then lapses. | The holder |
+| Short | Each of a *panel* of three members | 12 ms, doubled until it is four usual round trips and two usual rounds, up to 100. The hold, of 17 ms for 12, then lapses. | The holder |
 | Referral | Every other member | 160 ms | Two of the panel, and all of their holders |
 | Ordinary, as before | Every member, if the ask names no panel or one that the member does not share | 100 ms | The holder |
 
 - Nobody elects the panel. Each ask names one, and a member refers to it if it has two servers in common with its own choice. All choose alike in a healthy site: the three after the gatherers, leaving out any that is late.
 - A holder that two of its panel have not answered for two leases names none, and so is back on the old protocol. So the panel takes nothing from what a site survives.
-- A gatherer tells the panel who lacks a write that a quorum showed 6 ms ago, plus the pause and the WAN's round trip (`Laggards`). That server's leases lapse although it goes on asking. There is no probation.
+- A gatherer tells the panel who lacks a write that a quorum showed 6 ms or two usual rounds ago, plus the pause and the WAN's round trip (`Laggards`). That server's leases lapse although it goes on asking. There is no probation.
 - A holder whose journal stands still for the WAN says so, and its hold does not lapse. It could not show a new floor.
 - Each server follows two gatherers, and takes whichever word comes first.
 
@@ -72,6 +72,42 @@ A host takes single processors away, so a store can stall while its server goes 
 
 The price is in the second column: a stalled store's own readers now wait for it, where every writer did.
 
+## On real servers
+
+**A site of 23 separate machines,** beside a site of three 6 ms away, with the flat tree. The hosts took 10 to 16% of the median server's time, and 40 to 60% of a few. A cell has each run of 40 s, in ms, at the servers that lost under 15%.
+This was the commit "Shrink referrals while a change waits", whose leases did not yet follow the round. No answer was wrong.
+
+| | The site's round, mean | Write p50 | Write p99 | Read p99 | Packets sent a second |
+|---|---|---|---|---|---|
+| Before | 30, 31 | 60, 44 | 231, 217 | 3 to 4 | 4,874, 5,232 |
+| The panel | 21, 20, 20 | 38, 40, 44 | 117, 100, 231 | 8 to 17 | 5,379, 5,312, 4,900 |
+
+Only the third off the round repeats in every run. An earlier race, on the old tree, showed less than its noise: 25 and 30 ms against 36 and 31.
+
+**A site that is short of processors lost by that commit.** 23 servers shared 28 cores, with only the quick compiler, at 430 writes and 4,600 reads a second (`bench/mate-faults`). Cells are each run, in ms.
+
+| | Sign-in p99 | Write p50 | Write p99 |
+|---|---|---|---|
+| Before | 36, 32 | 31, 36 | 56, 62 |
+| Leases fitted only to the round trip | 87, 118, 79 | 46, 55, 45 | 117, 147, 103 |
+
+The median round trip stays short there while its tail grows, so leases lapsed and servers were named laggards for load alone. Both now follow the time for which a server usually shows a change before it is common.
+A server that lags sees little of that wait, so it cannot lengthen its own lease. The run that was to confirm this met an overloaded host, and says nothing. In the simulator, with stalling stores and the flat tree, the fit costs about a third of the gain:
+
+| A lease is at least | Write p50, p90, p99 | Wait for leases, p99 | Write p99 at 200 µs an event |
+|---|---|---|---|
+| Four round trips | 15.6, 28.0, 48.0 | 11.6 | 226 |
+| And one round | 16.4, 30.3, 49.4 | 9.3 | 281 |
+| **And two rounds** | 19.8, 40.9, 65.8 | 3.3 | 205 |
+
+Two rounds were kept, since an overload must not get worse. The last column fell to 111 (and to 121, 124, 132, 137 and 278 with other seeds) once a swamped server was no longer taken for a [straggler](stragglers.md): relieving the others had made the root look like one.
+
+## What stands in the way
+
+- The target for the fleet is the WAN's round trip and 15 ms at the median, and it is missed. A round of 20 ms includes the mates' own syncs, witnesses and waits for the WAN. With nearly no lease, the simulator's p99 was still 37 ms.
+- A server that loses half of its time still takes 60 ms for a read. Asking three in place of sixteen did not change that, so it is the floor that it waits for: it must show what the site has saved. It also asks for no new floor while one is unmet, and a write there proves itself current twice.
+- A site of up to three keeps leases of 100 ms.
+
 ## What lost, and wrong guesses
 
 | Idea | Finding |
@@ -83,4 +119,4 @@ The price is in the second column: a stalled store's own readers now wait for it
 | Renewals relayed by the gatherer to all members | Not built. Four hops use up a lease of 20 ms on those machines. |
 | Referrals of 200 ms | If two of the panel die, writes wait 250 ms, and the manual promises 200. Referrals also shrink while a change waits, so that a slow panel, which takes 75 ms to find, costs no more. |
 | A length that moves by a quarter of a millisecond at each grant | It took seconds to follow an overload. It now moves by an eighth of itself. |
-| Rarer renewals help a site that is short of processors | At 200 µs an event, write p50 fell from 95 to 77 ms, but p99 rose from under 200 to 386. The relieved servers reported more often, and the gatherers' own clients paid. A gatherer that is overdue for half of its time now takes one report at a time from each server, which gave 68 and 193. |
+| Rarer renewals help a site that is short of processors | At 200 µs an event, write p50 fell from 95 to 77 ms, but p99 rose from under 200 to 386. The relieved servers reported more often, and the gatherers' own clients paid. A gatherer that is overdue for half of its time now takes a report from each server every 30 ms, which gave 76 and 196. |

@@ -100,7 +100,12 @@ public record Timing(
         lease,
         longestElsewhere(lease),
         hold);
-    Orderings.ascend("a short lease can be renewed, and a referral is the longest", 2, shortLease, lease, referral);
+    Orderings.ascend(
+        "a short lease can be renewed, and a referral is the longest",
+        2,
+        shortLease,
+        lease,
+        referral);
     long longestHold = longestHold(hold, referral);
     Orderings.ascend(
         "a late server is found within a lease, and stays out for longer",

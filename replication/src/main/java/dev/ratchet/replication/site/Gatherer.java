@@ -162,7 +162,8 @@ final class Gatherer {
     }
     long lease = self.timing().shortLease();
     long usualLag = Lease.ROUNDS_A_LEASE * usualRoundMillis;
-    laggards.advance(panel, Math.max(lease / 2, usualLag) + tempo.pauseMillis() + offSiteMillis, lease);
+    laggards.advance(
+        panel, Math.max(lease / 2, usualLag) + tempo.pauseMillis() + offSiteMillis, lease);
     moved.or(latecomers.advance(offSiteMillis, origin -> origins.get(origin).commonUsn));
   }
 
@@ -194,11 +195,15 @@ final class Gatherer {
     IdentityHashMap<Set<RunId>, Long> byHolders = new IdentityHashMap<>(4);
     Function<Set<RunId>, Long> shownByAll = all -> leastOf(all, origin);
     ToLongFunction<Reporter> held =
-        it -> it.vouches ? Math.min(it.head(origin), byHolders.computeIfAbsent(it.holders, shownByAll)) : 0;
+        it ->
+            it.vouches
+                ? Math.min(it.head(origin), byHolders.computeIfAbsent(it.holders, shownByAll))
+                : 0;
     IdentityHashMap<List<List<RunId>>, Long> byPanels = new IdentityHashMap<>(2);
     Function<List<List<RunId>>, Long> heldByMost = panels -> ofPanels(panels, held);
     long vouched =
-        ofQuorum(it -> Math.min(held.applyAsLong(it), byPanels.computeIfAbsent(it.panels, heldByMost)));
+        ofQuorum(
+            it -> Math.min(held.applyAsLong(it), byPanels.computeIfAbsent(it.panels, heldByMost)));
     Origin weighed = origins.get(origin);
     weighed.commonUsn = Math.max(weighed.commonUsn, vouched);
     open.set(origin, weighed.commonUsn < most);

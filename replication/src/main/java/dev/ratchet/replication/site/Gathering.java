@@ -19,8 +19,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses this server's panel and the gatherers that it follows, and gathers while anyone follows this one. All
- * choose alike in a healthy site. A bad choice costs only time.
+ * Chooses this server's panel and the gatherers that it follows, and gathers while anyone follows
+ * this one. All choose alike in a healthy site. A bad choice costs only time.
  */
 final class Gathering {
   /** The members before this one are the oldest, and have their children in the tree to supply. */
@@ -146,7 +146,8 @@ final class Gathering {
   /** Each server gathers for itself, which spares every write a hop. */
   private List<Mate> forSmallSite(List<Mate> ranked) {
     boolean itself =
-        ranked.isEmpty() || (peers.canBeLeanedOn() && unheardBy(me) <= unheardBy(ranked.getFirst()));
+        ranked.isEmpty()
+            || (peers.canBeLeanedOn() && unheardBy(me) <= unheardBy(ranked.getFirst()));
     return List.of(itself ? me : ranked.getFirst());
   }
 
@@ -179,7 +180,8 @@ final class Gathering {
 
   private void tell(Mate mate) {
     RoundRole role =
-        new RoundRole(followedSince.containsKey(mate), gatherer == null ? 0 : term, mates.unheard());
+        new RoundRole(
+            followedSince.containsKey(mate), gatherer == null ? 0 : term, mates.unheard());
     if (!role.equals(mate.told)) {
       mate.told = role;
       mate.send(role);

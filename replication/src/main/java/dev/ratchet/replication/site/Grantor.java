@@ -6,8 +6,8 @@ import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.port.Timing;
 import dev.ratchet.replication.record.Position;
-import dev.ratchet.replication.wire.Message.Lagging;
 import dev.ratchet.replication.wire.Message.Grant;
+import dev.ratchet.replication.wire.Message.Lagging;
 import dev.ratchet.replication.wire.Message.Late;
 import dev.ratchet.replication.wire.Message.LeaseAsk;
 import dev.ratchet.replication.wire.Message.Report;
@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Grants leases, and reports what this server shows and who holds one. A grant is a promise that
  * this server vouches for no change that the holder lacks, until the lease has run out.
  *
- * <p>A short lease of the {@link Panel} then lapses. Any other holder stays one, unless it is late or
- * its link has closed. So does one whose journal waits for a WAN, since it could show no new floor.
+ * <p>A short lease of the {@link Panel} then lapses. Any other holder stays one, unless it is late
+ * or its link has closed. So does one whose journal waits for a WAN, since it could show no new
+ * floor.
  */
 final class Grantor {
   private static final long NOT_YET = -1;
@@ -177,7 +178,9 @@ final class Grantor {
     boolean vouches = self.reached(self.now() - self.ageMillis() + self.timing().longestHold());
     if (holdersChanged || vouches != vouching.vouches() || queued != vouching.queued()) {
       holdersChanged = false;
-      vouching = new Vouching(List.copyOf(holds.keySet()), List.copyOf(referrals.keySet()), vouches, queued);
+      vouching =
+          new Vouching(
+              List.copyOf(holds.keySet()), List.copyOf(referrals.keySet()), vouches, queued);
     }
   }
 
@@ -201,7 +204,8 @@ final class Grantor {
     long sinceTick = last == null ? heads.tick() : last.sinceTick;
     long millis = referralMillis();
     long until = self.now() + Timing.holdFor(millis);
-    referrals.put(named, new Referral(sinceTick, last == null ? until : Math.max(until, last.until)));
+    referrals.put(
+        named, new Referral(sinceTick, last == null ? until : Math.max(until, last.until)));
     holdersChanged |= last == null;
     send(mate, sent, sinceTick, millis, true);
     if (holds.get(mate.run()) instanceof Hold own) {
@@ -210,8 +214,8 @@ final class Grantor {
   }
 
   /**
-   * A change may be waiting for a panel that is about to be replaced. Referrals then shrink, so that
-   * it waits no longer for their end than it would for a late holder.
+   * A change may be waiting for a panel that is about to be replaced. Referrals then shrink, so
+   * that it waits no longer for their end than it would for a late holder.
    */
   private long referralMillis() {
     Timing timing = self.timing();

@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * Says when this server may answer: while a quorum's leases prove that it shows every common
  * change. Leases are renewed only while clients read, so an idle site is silent.
  *
- * <p>A server that is left out has to ask after each request, though only the {@link Panel} if there is one. It takes no single mate's word that
- * it is current, since a pause may have left that mate with leases that only seem valid.
+ * <p>A server that is left out has to ask after each request, though only the {@link Panel} if
+ * there is one. It takes no single mate's word that it is current, since a pause may have left that
+ * mate with leases that only seem valid.
  */
 final class ReadLeases {
   /** Paces the asks of a server whose leases have no length. */
@@ -139,7 +140,8 @@ final class ReadLeases {
   }
 
   void received(Mate mate, Grant grant) {
-    mate.lease.received(grant, grant.refers() ? self.timing().referral() : self.timing().lease(), clock.elapsed());
+    mate.lease.received(
+        grant, grant.refers() ? self.timing().referral() : self.timing().lease(), clock.elapsed());
     leftOut = grant.refers() ? leftOut : grant.millis() == 0;
     stale = true;
   }
@@ -277,7 +279,8 @@ final class ReadLeases {
 
   private boolean isTrueOfMost(List<RunId> some, Predicate<Lease> test) {
     return Panel.hasMost(
-        some, run -> byRun.get(run) instanceof Lease lease ? test.test(lease) : run.equals(self.run()));
+        some,
+        run -> byRun.get(run) instanceof Lease lease ? test.test(lease) : run.equals(self.run()));
   }
 
   private boolean isCovered(Waiting request) {
@@ -335,8 +338,14 @@ final class ReadLeases {
       if (!urgent && lease.grantor.isSwamped() && !lease.referredTo().isEmpty() && spare-- > 0) {
         continue;
       }
-      long shortMillis = named.contains(lease.grantor.run()) ? lease.shortMillis(self.timing(), heads.usualRoundMillis()) : 0;
-      long dueAt = urgent ? lease.askedAt() + pause : nextRenewal(lease, shortMillis, clockOffset) - clockOffset;
+      long shortMillis =
+          named.contains(lease.grantor.run())
+              ? lease.shortMillis(self.timing(), heads.usualRoundMillis())
+              : 0;
+      long dueAt =
+          urgent
+              ? lease.askedAt() + pause
+              : nextRenewal(lease, shortMillis, clockOffset) - clockOffset;
       if (!lease.isAsking()
           && (lease.isMet() || !blocked)
           && self.reached(self.now() + dueAt - now)) {
@@ -361,7 +370,9 @@ final class ReadLeases {
 
   /** While most of the panel is not, every member is asked for a lease of its own. */
   private boolean isPrompt(Lease lease) {
-    long dueAt = Math.max(lease.askedAt(), stalledAt) + 2 * lease.shortMillis(self.timing(), heads.usualRoundMillis());
+    long dueAt =
+        Math.max(lease.askedAt(), stalledAt)
+            + 2 * lease.shortMillis(self.timing(), heads.usualRoundMillis());
     return !lease.isAsking() || !self.reached(self.now() + dueAt - clock.elapsed());
   }
 

@@ -13,7 +13,10 @@ import java.util.Set;
 final class Reporter {
   final Mate mate;
 
-  /** Its holders, and with any itself. Reporters with equal sets share one, which is then weighed once. */
+  /**
+   * Its holders, and with any itself. Reporters with equal sets share one, which is then weighed
+   * once.
+   */
   Set<RunId> holders = Set.of();
 
   /** Those to which it has referred holders. Equal lists are shared too. */

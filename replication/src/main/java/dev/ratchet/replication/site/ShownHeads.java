@@ -194,7 +194,9 @@ final class ShownHeads {
     return uncommon.isEmpty() ? 0 : clock.awake() - uncommon.element().shownAt;
   }
 
-  /** How long a change is usually shown here before it is common. A server that lags sees little. */
+  /**
+   * How long a change is usually shown here before it is common. A server that lags sees little.
+   */
   long usualRoundMillis() {
     return round.millis();
   }

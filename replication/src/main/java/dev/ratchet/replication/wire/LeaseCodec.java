@@ -6,10 +6,10 @@ import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.Position;
-import dev.ratchet.replication.wire.Message.Lagging;
 import dev.ratchet.replication.wire.Message.Common;
 import dev.ratchet.replication.wire.Message.Grant;
 import dev.ratchet.replication.wire.Message.KnownList;
+import dev.ratchet.replication.wire.Message.Lagging;
 import dev.ratchet.replication.wire.Message.Late;
 import dev.ratchet.replication.wire.Message.LeaseAsk;
 import dev.ratchet.replication.wire.Message.LeaseMessage;
@@ -81,16 +81,20 @@ final class LeaseCodec {
         boolean settled = in.flag();
         yield new KnownList(Stamp.read(in), members, settled);
       }
-      case 121 -> format >= Format.SIXTH
+      case 121 ->
+          format >= Format.SIXTH
               ? new LeaseAsk(in.flag(), in.list(RunId::read), in.varLong(), in.flag())
               : new LeaseAsk(in.flag(), List.of(), 0, false);
-      case 122 -> new Grant(in.flag() ? Position.read(in) : null, in.list(Position::read), in.varLong(), in.flag());
+      case 122 ->
+          new Grant(
+              in.flag() ? Position.read(in) : null,
+              in.list(Position::read),
+              in.varLong(),
+              in.flag());
       case 123 -> new RoundRole(in.flag(), in.varInt(), in.texts());
       case 124 ->
           new Report(
-              in.varInt(),
-              in.list(Position::read),
-              in.flag() ? readVouching(in, format) : null);
+              in.varInt(), in.list(Position::read), in.flag() ? readVouching(in, format) : null);
       case 125 -> new Wanted(in.list(RunId::read));
       case 126 -> new Common(in.list(Position::read));
       case 127 -> new Late(in.list(RunId::read));

@@ -146,7 +146,8 @@ public sealed interface Message {
    * @param shortMillis the length that it wants, if the receiver is one of those; or 0
    * @param queued as in {@link Vouching}, from format 6 on
    */
-  record LeaseAsk(boolean urgent, List<RunId> panel, long shortMillis, boolean queued) implements LeaseMessage {
+  record LeaseAsk(boolean urgent, List<RunId> panel, long shortMillis, boolean queued)
+      implements LeaseMessage {
     @Override
     public boolean canWait() {
       return !urgent;

@@ -73,7 +73,8 @@ class BrokenLeaseRulesTest extends BrokenRules {
             "a new run waits out the last one's leases",
             SiteShowsSavedWrites.NAME,
             "MemberHistoriesTest.aRestartedMemberHonoursTheLeasesOfItsLastRun",
-            new Patch("Grantor", "self.ageMillis() + self.timing().longestHold()", "self.ageMillis()")),
+            new Patch(
+                "Grantor", "self.ageMillis() + self.timing().longestHold()", "self.ageMillis()")),
         rule(
             "an answer waits until what it depends on is common",
             SiteShowsSavedWrites.NAME,
@@ -91,7 +92,8 @@ class BrokenLeaseRulesTest extends BrokenRules {
         onPanel(
             "a member that refers waits for the panel",
             "aServerThatGoesOnAskingWhileItsStoreStandsStillLosesItsLeases",
-            new Patch("Gatherer", "byPanels.computeIfAbsent(it.panels, heldByMost)", "Long.MAX_VALUE")),
+            new Patch(
+                "Gatherer", "byPanels.computeIfAbsent(it.panels, heldByMost)", "Long.MAX_VALUE")),
         onPanel(
             "a lease that has lapsed is followed by a floor",
             "aServerThatGoesOnAskingWhileItsStoreStandsStillLosesItsLeases",

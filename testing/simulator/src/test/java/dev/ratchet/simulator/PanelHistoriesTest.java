@@ -85,7 +85,9 @@ class PanelHistoriesTest {
     for (int phase = 0; phase < 5; phase++) {
       readFor("C", 1025);
       PANEL.forEach(member -> story.server(member).hangStore(400 * MILLISECOND));
-      assertThat(saveWhileReadingAt("C")).as("the promised wait, and the write itself").isLessThan((200 + 5) * MILLISECOND);
+      assertThat(saveWhileReadingAt("C"))
+          .as("the promised wait, and the write itself")
+          .isLessThan((200 + 5) * MILLISECOND);
     }
     story.settle();
   }

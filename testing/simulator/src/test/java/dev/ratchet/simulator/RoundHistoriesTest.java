@@ -41,7 +41,8 @@ class RoundHistoriesTest {
   /** The larger site has short leases. */
   @ParameterizedTest
   @CsvSource({"3, C, 0.05, 0.1", "5, E, 0.002, 0.015"})
-  void onlyAReadThatANewChangeHasTouchedWaitsForTheSite(int servers, String frozen, double held, double rest) {
+  void onlyAReadThatANewChangeHasTouchedWaitsForTheSite(
+      int servers, String frozen, double held, double rest) {
     Story story = Story.of(servers);
     story.seconds(4);
     List.of("B", frozen).forEach(story::warm);

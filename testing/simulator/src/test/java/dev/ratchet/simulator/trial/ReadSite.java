@@ -95,7 +95,8 @@ final class ReadSite implements Observer {
 
   @Override
   public void answered(Machine machine, SimRequest request, Outcome outcome) {
-    writes.add(new Wait(machine, outcome.isSaved() ? cluster.now() - request.sentAt() : 60 * SECOND));
+    writes.add(
+        new Wait(machine, outcome.isSaved() ? cluster.now() - request.sentAt() : 60 * SECOND));
   }
 
   /** How long requests took to pass the leases. */
