@@ -116,13 +116,17 @@ final class Grantor {
     holdsMayEnd = true;
     lateAt.values().removeIf(at -> self.now() - at >= GUEST_PROBATIONS * self.timing().probation());
     notedAt.values().removeIf(at -> self.now() - at >= NOTE_MILLIS);
-    for (RunId run : late.runs()) {
-      if (holds.get(run) instanceof Hold hold && notedAt.putIfAbsent(run, self.now()) == null) {
+    late.runs().forEach(run -> lateAt.put(run, self.now()));
+    for (Mate mate : links.keySet()) {
+      // Under a panel, the hold has lapsed by now or was another server's.
+      boolean wasAwaited = holds.containsKey(mate.run()) || (!panel.isEmpty() && !isGuest(mate));
+      if (wasAwaited
+          && mate.peer() != null
+          && late.runs().contains(mate.run())
+          && notedAt.putIfAbsent(mate.run(), self.now()) == null) {
         self.note(
-            Notice.SITE_WHOLE,
-            "writes no longer wait for " + hold.holder.address() + ", which is late");
+            Notice.SITE_WHOLE, "writes no longer wait for " + mate.address() + ", which is late");
       }
-      lateAt.put(run, self.now());
     }
   }
 

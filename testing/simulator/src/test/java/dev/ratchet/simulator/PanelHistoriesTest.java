@@ -4,6 +4,7 @@ import static dev.ratchet.replication.port.Timing.SLEW_PERCENT;
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.SimEdit;
@@ -33,6 +34,16 @@ class PanelHistoriesTest {
       story.seconds(1);
     }
     story.settle();
+  }
+
+  @Test
+  void theLogNamesAServerThatIsLate() {
+    long before = story.notices("C", Notice.SITE_WHOLE);
+    story.server("L").pause();
+    story.save("C");
+    story.seconds(0.1);
+    assertThat(story.notices("C", Notice.SITE_WHOLE)).isEqualTo(before + 1);
+    assertThat(story.serversIn("C", Notice.SITE_WHOLE)).containsExactly("L");
   }
 
   @Test

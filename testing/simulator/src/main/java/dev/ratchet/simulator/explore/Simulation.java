@@ -217,7 +217,7 @@ public final class Simulation {
         usual.reach(),
         lease,
         lease / 8,
-        2 * lease,
+        2L * lease,
         Timing.longestElsewhere(lease) + oneOf(1, 1, 50),
         lease / oneOf(2, 3, 8),
         oneOf(200, 500, 5000),
