@@ -55,6 +55,12 @@ A server that restarted during the cut has no confirmation to count from, and ta
 
 On the rig, a site of two had 3M changes of its own and the other site 200,000, with 300,000 entries, Zipf keys, 215 writes a second and a line of 1 Gbit/s. This is one run, in which all four servers and the clients shared four busy cores.
 The site was linked again after 11.3 s. No write failed, and the rig's check of every promise and entry passed. Write p99 was 1.2 s in the worst second, and that of sign-ins 1.3 s, so the run says little about waits.
+The code from before took 9.7 s and failed 221 writes, with a p99 of 9 to 12 s. That is no fair pair: another lab shared its cores at first, and its writes were slow before the heal.
 
 In `LongBacklogHistoriesTest`, with a backlog of 13 s, each write is answered within a second.
-Of 3,000 fresh seeds, one failed: 7601102, in `DatesAreRight`, which fails alike without this change.
+Of 3,200 fresh seeds, one failed: 7601102, in `DatesAreRight`, which fails alike without this change.
+
+## What is left
+
+On separate machines, a backlog of under 100,000 changes crossed 40 ms at only 4,700 a second, while layers came the other way. That was not traced, and now sets how long the site saves alone.
+In the same heal, a third site's writes waited over 2 s as its link moved back to the healing site. That site had never been alone, so nothing here helps it.
