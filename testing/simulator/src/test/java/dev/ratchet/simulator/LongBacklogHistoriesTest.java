@@ -36,7 +36,9 @@ class LongBacklogHistoriesTest {
   @Test
   void aSiteGoesOnSavingAloneForNoLongerThanItWasAlone() {
     healAfter(3);
-    story.seconds(4);
+    // It has been alone for four seconds, and stays so for the moment that a new link takes.
+    assertThat(write(3)).allMatch(write -> write.outcome() == Outcome.SAVED_ALONE);
+    story.seconds(1.5);
     SimRequest write = story.send("C", SimEdit.Kind.MODIFY);
     story.seconds(2);
     assertThat(write.answered()).isFalse();
