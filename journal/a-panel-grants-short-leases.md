@@ -102,6 +102,9 @@ A server that lags sees little of that wait, so it cannot lengthen its own lease
 
 Two rounds were kept, since an overload must not get worse. The last column fell to 111 (and to 121, 124, 132, 137 and 278 with other seeds) once a swamped server was no longer taken for a [straggler](stragglers.md): relieving the others had made the root look like one.
 
+`bench read-back --in-flight` ran on six servers through a rolling upgrade from 0.7.0 and afterwards, with 246 pauses of 10 to 300 ms, a quarter of them of two servers. None of 155,556 answers was stale.
+In the 50 s after the upgrade, 23 requests failed, against 5 without a panel in one like run. Their result codes were not recorded.
+
 ## What stands in the way
 
 - The target for the fleet is the WAN's round trip and 15 ms at the median, and it is missed. A round of 20 ms includes the mates' own syncs, witnesses and waits for the WAN. With nearly no lease, the simulator's p99 was still 37 ms.

@@ -28,8 +28,8 @@ def read(path: Path) -> Recording:
         def take(form: str) -> tuple[int, ...]:
             return struct.unpack(f">{form}", file.read(struct.calcsize(f">{form}")))
 
-        if file.read(take("H")[0]) != b"ratchet bench recording, format 2":
-            raise ValueError(f"{path} is not a recording of format 2")
+        if file.read(take("H")[0]) != b"ratchet bench recording, format 3":
+            raise ValueError(f"{path} is not a recording of format 3")
         wrong = take("qqqq")[2]
         for _ in range(take("i")[0]):
             file.read(take("H")[0] + 8)

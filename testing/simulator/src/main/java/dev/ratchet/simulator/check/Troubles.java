@@ -67,7 +67,8 @@ final class Troubles {
   private void look() {
     long now = world.scheduler.now();
     noteAnnounced(now);
-    if (world.wires.hasCuts() || hasLostTooMany()) {
+    // A cut between two looks closes links too.
+    if (world.wires.hasCuts() || world.wires.wasCutAfter(now - LOOK) || hasLostTooMany()) {
       if (beganAt == NONE) {
         noteSilence();
       }

@@ -42,6 +42,7 @@ public final class Wires {
   private final Splits splits;
   private final Map<Integer, Long> nextDelays = new HashMap<>();
   private boolean cutsRefuse;
+  private long lastCutAt = Long.MIN_VALUE;
   private long wanMicrosAKilobyte;
   private ToLongBiFunction<String, String> extraWanDelay = (_, _) -> 0;
   private long fileMicrosAKilobyte = 8;
@@ -91,6 +92,7 @@ public final class Wires {
 
   /** Stalls all that goes one way, until a heal. */
   public void cut(Machine from, Machine to) {
+    lastCutAt = world.scheduler.now();
     cut.set(pair(from, to));
     splits.cut(pair(from, to));
     for (End end : heldUp) {
@@ -155,6 +157,11 @@ public final class Wires {
   /** A WAN connection that is cut while it is held up has carried nothing since the hold began. */
   public long wanDeadSince() {
     return wanDeadSince;
+  }
+
+  /** Whether a cut has begun after that time, though it may have healed. */
+  public boolean wasCutAfter(long time) {
+    return lastCutAt > time;
   }
 
   public boolean hasCuts() {
