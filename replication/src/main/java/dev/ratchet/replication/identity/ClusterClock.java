@@ -35,7 +35,8 @@ public final class ClusterClock {
   /**
    * The cluster's time as a server holds it.
    *
-   * @param serial rises with each measurement, so that the newer of two is known without a clock
+   * @param serial rises with each measurement, so that the newer of two is known without a clock.
+   *     It is 0 if no voters stand behind the time, and it then only shows a peer its own pauses.
    */
   public record Held(long serial, long leastMillis, long mostMillis) {}
 
@@ -118,9 +119,9 @@ public final class ClusterClock {
     return time != null;
   }
 
-  /** What to tell a peer, unless no voters stand behind it. */
+  /** What to tell a peer, unless the time is not known. */
   public @Nullable Held held(long now) {
-    ClockReading bounds = serial == 0 ? null : current(now);
+    ClockReading bounds = current(now);
     return bounds == null ? null : new Held(serial, now + bounds.least(), now + bounds.most());
   }
 
@@ -138,9 +139,13 @@ public final class ClusterClock {
   /** A peer held this between the two uptimes. */
   public void heard(String peer, Held held, long askedAt, long now, Collection<String> voters) {
     ClockReading theirs = ClockReading.between(held.leastMillis, held.mostMillis, askedAt, now);
-    // A new peer with an older measurement may not have heard that the time went back.
-    if (notesLeap(peer, held.leastMillis, now)
-        && (held.serial == serial || peersTimes.containsKey(peer))) {
+    // A new peer with an older measurement may not have heard that the time went back. And two
+    // sites that go by their own clocks may differ for good.
+    boolean mayLead =
+        held.serial == 0
+            ? serial == 0 && peersTimes.containsKey(peer)
+            : held.serial == serial || peersTimes.containsKey(peer);
+    if (notesLeap(peer, held.leastMillis, now) && mayLead) {
       time = theirs;
     }
     peersTimes.put(peer, new Heard(theirs, now));
@@ -149,7 +154,7 @@ public final class ClusterClock {
       serial = held.serial;
       equalSerials.clear();
     }
-    if (held.serial == serial && current(now) instanceof ClockReading mine) {
+    if (held.serial == serial && serial > 0 && current(now) instanceof ClockReading mine) {
       equalSerials.put(peer, new Heard(theirs, now));
       reconcile(mine, theirs, now);
     }

@@ -1,5 +1,6 @@
 package dev.ratchet.replication.link;
 
+import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.ClusterClock;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
@@ -50,7 +51,8 @@ final class ClockCheck {
   }
 
   void received(Peer peer, TimeAsk ask) {
-    if (clock.held(clock.steadyMillis()) instanceof ClusterClock.Held held) {
+    if (clock.held(clock.steadyMillis()) instanceof ClusterClock.Held held
+        && (held.serial() > 0 || peer.format() >= Format.SIXTH)) {
       peer.send(
           new ClusterTime(ask.askedAt(), held.serial(), held.leastMillis(), held.mostMillis()));
     }

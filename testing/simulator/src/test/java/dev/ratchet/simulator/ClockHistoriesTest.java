@@ -119,6 +119,47 @@ class ClockHistoriesTest {
   }
 
   @Test
+  void twoSitesThatGoByTheirOwnClocksBothSave() {
+    Story story = sitesWithTimesOfTheirOwn();
+    for (int turn = 0; turn < 5; turn++) {
+      for (String server : List.of("A", "B")) {
+        assertThat(story.attempt(server).succeeded()).as(server).isTrue();
+      }
+      story.seconds(3);
+    }
+  }
+
+  @Test
+  void aSiteThatGoesByItsOwnClocksStillNoticesAHiddenPause() {
+    Story story = sitesWithTimesOfTheirOwn();
+    story.server("A").pause();
+    story.seconds(4);
+    long before = timeOf(story.save("D"));
+    story.server("A").resumeHidden(false);
+    for (int saved = 0, tries = 0; saved < 3; tries++) {
+      assertThat(tries).isLessThan(20);
+      SimRequest write = story.attempt("A");
+      if (write.succeeded()) {
+        assertThat(timeOf(write.fact())).isGreaterThan(before - 100);
+        saved++;
+      }
+    }
+  }
+
+  /** The third site is dead, and the other two voters' clocks disagree. */
+  private static Story sitesWithTimesOfTheirOwn() {
+    Story story = Story.inSites(6, 3);
+    List.of("C", "F").forEach(name -> story.server(name).crash());
+    story.seconds(20);
+    List<String> living = List.of("A", "D", "B", "E");
+    living.forEach(name -> story.server(name).crash());
+    List.of("B", "E").forEach(name -> story.server(name).setClockError(1200));
+    living.forEach(name -> story.server(name).start());
+    story.seconds(20);
+    return story;
+  }
+
+  @Test
   void ofTwoServersNeitherFollowsTheOther() {
     Story story = Story.of(2);
     long before = timeOf(story.save("B"));
