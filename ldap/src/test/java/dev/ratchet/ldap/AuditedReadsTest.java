@@ -255,7 +255,7 @@ class AuditedReadsTest {
       SearchRequest request =
           new SearchRequest(found, INSIDE, SearchScope.BASE, "(uid=*)", "carLicense");
       request.addControl(new ContentSyncRequestControl(ContentSyncRequestMode.REFRESH_AND_PERSIST));
-      client.asyncSearch(request);
+      var _ = client.asyncSearch(request);
       Expect.eventually(() -> reads().size() == 1);
       admin.modify(INSIDE, new Modification(ModificationType.REPLACE, "carLicense", "new"));
       Expect.eventually(() -> found.entries.get() == 2);
@@ -267,7 +267,7 @@ class AuditedReadsTest {
   void aSearchWhoseClientHangsUpHasItsLine() throws Exception {
     Found found = new Found();
     try (LDAPConnection client = asynchronous()) {
-      client.asyncSearch(new SearchRequest(found, PEOPLE, SearchScope.SUB, "(uid=*)"));
+      var _ = client.asyncSearch(new SearchRequest(found, PEOPLE, SearchScope.SUB, "(uid=*)"));
       Expect.eventually(() -> found.entries.get() > 0);
     }
     Expect.eventually(() -> reads().size() == 1);
