@@ -34,7 +34,10 @@ Reads ran meanwhile on other cores, on one server of four cores with 1M entries.
 | Searches | 111, 135, 144 | 126, 148, 139 |
 | Sign-ins | 49, 51, 65 | 47, 58, 62 |
 
-**So the peak is 1.16 times 0.7.0's at the medians, and misses 1.5.** Reads have not changed by more than the runs differ. That machine had no OpenLDAP, so the ratios of 2.7 and 2.0 were not measured again.
+**So the peak is 1.16 times 0.7.0's at the medians, and misses 1.5.** Reads have not changed by more than the runs differ.
+
+OpenLDAP 2.5 was timed in turns on a smaller set-up, with two cores for the server and 100,000 entries. It answered 52, 52 and 53 thousand searches a second against Ratchet's 152, 139 and 141, and 25, 25 and 26 thousand sign-ins against 52, 53 and 53.
+**That is 2.7 and 2.1 times, which misses 3 and 2.5.**
 
 A lab of two sites of two, with no delay between them, then carried 3,000 writes a second, nearly all made in the far site. Each near server answered 625 reads a second over TLS.
 In three spans of 9 s, the one that took the far site's changes from its mate used 0.55, 0.63 and 0.57 cores. Its applying took 0.093, 0.092 and 0.097 cores. Its mate ran the code from before these changes, and applied for 0.120, 0.120 and 0.122.
