@@ -9,6 +9,7 @@ import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.interop.importing.ImportSettings.Strictness;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.server.Drain;
 import dev.ratchet.server.Server;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.setup.Founding;
@@ -30,11 +31,14 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a load balancer is told by servers in this process. */
 @Timeout(120)
 final class ReadinessTest {
   private static final long DAY_MILLIS = 86_400_000;
+  private static final int ENDLESS = Integer.MAX_VALUE;
 
   private final String network =
       "127.%d.%d.".formatted(new Random().nextInt(1, 255), new Random().nextInt(256));
@@ -45,7 +49,7 @@ final class ReadinessTest {
   @Test
   void aServerThatWarmsUpKeepsItsClientsAndIsReadyForWrites() throws Exception {
     found();
-    WarmUp endless = new WarmUp(new WarmUp.Terms(DAY_MILLIS, DAY_MILLIS, 0, 0));
+    WarmUp endless = new WarmUp(new WarmUp.Terms(ENDLESS, 0, 0, DAY_MILLIS, 0, 0));
     try (Server server = Server.start(config(1), endless);
         Server _ = Server.start(config(2))) {
       try (var _ = admin(server)) {
@@ -53,6 +57,35 @@ final class ReadinessTest {
         await(ready(1), "404 warming up\n");
         endless.stop();
         await(ready(1), "200 ready\n");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aColdPortStaysShutUntilTheCodeIsWarmOrItsSiteNeedsIt(boolean needed) throws Exception {
+    found();
+    WarmUp endless = new WarmUp(new WarmUp.Terms(ENDLESS, 0, DAY_MILLIS, DAY_MILLIS, 0, 1));
+    try (Server one = Server.start(config(1));
+        Server two = Server.start(config(2));
+        var _ = admin(one);
+        var _ = admin(two)) {
+      await(ready(1), "200 ready\n");
+      await(ready(2), "200 ready\n");
+      try (Server three = Server.start(config(3), endless)) {
+        while (!three.serving() && !nextStep(three).startsWith("Warming up")) {
+          Thread.sleep(20);
+        }
+        assertThatThrownBy(() -> connect(3)).isInstanceOf(ConnectException.class);
+
+        if (needed) {
+          one.drain().orElseThrow().advanceTo(Drain.Stage.ANNOUNCED);
+          two.drain().orElseThrow().advanceTo(Drain.Stage.ANNOUNCED);
+        } else {
+          endless.stop();
+        }
+        three.firstServing().get();
+        connect(3).close();
       }
     }
   }
@@ -120,6 +153,10 @@ final class ReadinessTest {
             Dn.of("o=ward"),
             Strictness.NONE)
         .run(_ -> {});
+  }
+
+  private static String nextStep(Server server) {
+    return server.ask(replica -> replica.status().nextStep()).exceptionally(_ -> "").join();
   }
 
   private static AutoCloseable admin(Server server) {

@@ -78,6 +78,7 @@ final class Run implements Host {
   private final Seeding seeding;
   private final Drain drain;
   private final RunSecrets secrets;
+  private final WarmPort warmPort;
 
   // Set as the run opens.
   private volatile @Nullable Storage storage;
@@ -103,6 +104,7 @@ final class Run implements Host {
     this.data = data;
     this.secrets = new RunSecrets(server, this);
     this.drain = new Drain(server, this);
+    this.warmPort = new WarmPort(server, this, server.warmUp());
     this.followers = new Followers(server, this);
     this.seeding = new Seeding(data, server.setup().stagingRoom(), events::post);
   }
@@ -299,6 +301,7 @@ final class Run implements Host {
           it.published().layers().folder().format = made::format;
         });
     server.opened(made);
+    opened.directory().ifPresent(it -> server.warmUp().storeOpened(it.published().entries()));
     DiskWarmer.start(server, this, opened, peers.get());
     return made;
   }
@@ -441,6 +444,11 @@ final class Run implements Host {
     Directory directory = directory();
     directory.published().commonUsn = handle().orElseThrow()::commonUsn;
     directory.serving();
+  }
+
+  @Override
+  public boolean warmsUp() {
+    return warmPort.waits();
   }
 
   @Override

@@ -355,12 +355,16 @@ public final class Server implements ServerProcess {
     ldap.outcome().ifPresent(LdapServer::dropClients);
   }
 
+  WarmUp warmUp() {
+    return warmUp;
+  }
+
   public boolean isWarmingUp() {
     return warmUp.isUnderWay();
   }
 
   void served(long entries) {
-    warmUp.gateOpened(entries, () -> ask(replica -> replica.status().servingMates().size()));
+    warmUp.portOpened(entries, () -> ask(replica -> replica.status().servingMates().size()));
     served.complete(null);
   }
 }

@@ -375,7 +375,7 @@ public final class Gate {
       return refusal;
     }
     if (opening.isPending()) {
-      return "Waiting to become a member of its site, which needs most of the voters.";
+      return opening.nextStep();
     }
     if (self.isServing() || self.ending() != null) {
       return "";

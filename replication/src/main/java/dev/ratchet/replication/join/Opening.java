@@ -25,6 +25,7 @@ final class Opening {
   /** A pool needs the voters too. Only a new server waits for one, or one that waits anyway. */
   private boolean awaitsPool;
 
+  private boolean warmsUp;
   private boolean done;
 
   Opening(LocalRun self, Log log, Pools pools) {
@@ -44,8 +45,9 @@ final class Opening {
     passedAt = passedAt < 0 ? self.now() : passedAt;
     awaitsPool |= needsVoters();
     boolean ready = !needsVoters() && !(awaitsPool && pools.reserve() == 0 && !pools.isStarved());
-    if ((ready || ordered || self.reached(passedAt + self.timing().answer()))
-        && self.tokenUnchanged()) {
+    boolean due = ready || self.reached(passedAt + self.timing().answer());
+    warmsUp = due && !ordered && self.host().warmsUp();
+    if ((due || ordered) && !warmsUp && self.tokenUnchanged()) {
       done = true;
       long changes = log.lastUsn() - startUsn;
       self.note(
@@ -57,6 +59,13 @@ final class Opening {
 
   private boolean needsVoters() {
     return lists.members().size() < 2 && !lists.members().equals(List.of(self.address()));
+  }
+
+  /** Why it is pending, as a sentence. */
+  String nextStep() {
+    return warmsUp
+        ? "Warming up for a few seconds, while the site's other servers take the clients."
+        : "Waiting to become a member of its site, which needs most of the voters.";
   }
 
   /** Whether the run has passed its gate, and its port is still closed. */

@@ -44,6 +44,11 @@ public interface Host {
   /** The catch-up is over, and the store is used as a serving server's from now on. */
   void endCatchUp();
 
+  /** Whether a port that could open now should wait. The host gives a turn when that ends. */
+  default boolean warmsUp() {
+    return false;
+  }
+
   /**
    * Opens the LDAP port, after {@link #endCatchUp}. Both may be called twice, first for reads only.
    */

@@ -16,18 +16,18 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends made-up requests to a {@link ScratchDirectory} while the gate waits. A new process needs
+ * Sends made-up requests to a {@link ScratchDirectory} before clients come. A new process needs
  * thousands of methods compiled before it keeps up with its clients, who would wait for seconds.
  *
  * <p>This package is given neither the server's store nor its replica, so nothing that it does can
- * be saved, replicated, audited or shown. It works only while cores are idle, so that a catch-up
- * which needs them ends no later.
+ * be saved, replicated, audited or shown. Unless the port waits for it, it works only while cores
+ * are idle, so that a catch-up which needs them ends no later.
  */
 public final class WarmUp implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(ServerLog.EVENTS);
 
-  /** What runs once for each connection is compiled by then. */
-  private static final int CONNECTIONS = 600;
+  /** A long gate has time for more than is needed, which compiles what a connection runs once. */
+  private static final long TIMES_AT_THE_GATE = 4;
 
   private static final long LOOK_MILLIS = 100;
 
@@ -37,21 +37,33 @@ public final class WarmUp implements AutoCloseable {
   private static final double IDLE_CORES_TO_GO_ON = 0.3;
 
   /**
-   * When a warm-up begins, and where it outlasts the gate.
+   * When a warm-up begins, and what waits for it.
    *
-   * @param firstWaitMillis most starts pass the gate sooner, and would gain nothing
+   * @param connections after so many, what runs for each request is compiled
+   * @param firstWaitMillis where the disk is small or empty: most such starts pass the gate sooner
+   * @param latestPortMillis the process's age after which the port no longer waits
+   * @param mostMillisAfterPort for how long a load balancer is then asked to wait
    * @param leastEntries a smaller directory has too few clients to outrun cold code
    * @param leastMates how many other servers of the site must serve meanwhile
    */
   public record Terms(
-      long firstWaitMillis, long mostMillisAfterGate, long leastEntries, int leastMates) {
-    public static final Terms USUAL = new Terms(2_000, 8_000, 100_000, 2);
+      int connections,
+      long firstWaitMillis,
+      long latestPortMillis,
+      long mostMillisAfterPort,
+      long leastEntries,
+      int leastMates) {
+    public static final Terms USUAL = new Terms(150, 2_000, 5_000, 8_000, 100_000, 2);
   }
 
-  private final Terms terms;
+  public final Terms terms;
+  private final CountDownLatch due = new CountDownLatch(1);
   private final CountDownLatch stopped = new CountDownLatch(1);
   private final ExecutorService thread =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("warm-up").daemon().factory());
+  private volatile int made;
+  private volatile boolean hurried;
+  private volatile boolean portIsOpen;
   private long nextLookNanos;
 
   public WarmUp(Terms terms) {
@@ -62,13 +74,26 @@ public final class WarmUp implements AutoCloseable {
     thread.execute(() -> run(certificate));
   }
 
+  public void storeOpened(long entries) {
+    if (entries >= terms.leastEntries) {
+      due.countDown();
+    }
+  }
+
+  /** The port waits, so it goes on whether or not cores are idle. */
+  public void hurry() {
+    hurried = true;
+    due.countDown();
+  }
+
   /** It goes on for a while only where many clients may come, and others can serve them. */
-  public void gateOpened(long entries, Supplier<CompletableFuture<Integer>> servingMates) {
-    if (entries < terms.leastEntries) {
+  public void portOpened(long entries, Supplier<CompletableFuture<Integer>> servingMates) {
+    portIsOpen = true;
+    if (entries < terms.leastEntries || !isUnderWay()) {
       stop();
       return;
     }
-    CompletableFuture.delayedExecutor(terms.mostMillisAfterGate, MILLISECONDS).execute(this::stop);
+    CompletableFuture.delayedExecutor(terms.mostMillisAfterPort, MILLISECONDS).execute(this::stop);
     var _ =
         servingMates
             .get()
@@ -79,14 +104,15 @@ public final class WarmUp implements AutoCloseable {
             });
   }
 
-  /** Meanwhile a load balancer should prefer the other servers. */
+  /** Meanwhile clients are better served by the other servers. */
   public boolean isUnderWay() {
-    return stopped.getCount() > 0;
+    return stopped.getCount() > 0 && made < terms.connections;
   }
 
   /** Does not wait. */
   public void stop() {
     stopped.countDown();
+    due.countDown();
   }
 
   /** Returns once the scratch files are gone. */
@@ -98,11 +124,11 @@ public final class WarmUp implements AutoCloseable {
 
   private void run(Supplier<@Nullable TlsFiles> certificate) {
     try {
-      if (!stopped.await(terms.firstWaitMillis, MILLISECONDS)) {
+      var _ = due.await(terms.firstWaitMillis, MILLISECONDS);
+      if (stopped.getCount() > 0) {
         IdleCores idle = new IdleCores();
         if (awaitIdleCores(idle)) {
-          var _ =
-              ScratchDirectory.play(certificate.get(), made -> made < CONNECTIONS && mayGoOn(idle));
+          var _ = ScratchDirectory.play(certificate.get(), count -> wantsMore(count, idle));
         }
       }
     } catch (IOException | InterruptedException | LDAPException | RuntimeException e) {
@@ -112,8 +138,12 @@ public final class WarmUp implements AutoCloseable {
     }
   }
 
-  private boolean mayGoOn(IdleCores idle) throws IOException, InterruptedException {
-    if (System.nanoTime() - nextLookNanos >= 0) {
+  private boolean wantsMore(int count, IdleCores idle) throws IOException, InterruptedException {
+    made = count;
+    if (count >= terms.connections * (portIsOpen ? 1 : TIMES_AT_THE_GATE)) {
+      return false;
+    }
+    if (!isAwaited() && System.nanoTime() - nextLookNanos >= 0) {
       nextLookNanos = System.nanoTime() + MILLISECONDS.toNanos(LOOK_MILLIS);
       if (idle.sinceLastCall() < IDLE_CORES_TO_GO_ON) {
         return awaitIdleCores(idle);
@@ -122,10 +152,14 @@ public final class WarmUp implements AutoCloseable {
     return stopped.getCount() > 0;
   }
 
+  private boolean isAwaited() {
+    return hurried && !portIsOpen;
+  }
+
   /** False if the warm-up is stopped first. */
   private boolean awaitIdleCores(IdleCores idle) throws IOException, InterruptedException {
     while (!stopped.await(LOOK_MILLIS, MILLISECONDS)) {
-      if (idle.sinceLastCall() >= IDLE_CORES_TO_START) {
+      if (isAwaited() || idle.sinceLastCall() >= IDLE_CORES_TO_START) {
         nextLookNanos = System.nanoTime() + MILLISECONDS.toNanos(LOOK_MILLIS);
         return true;
       }

@@ -29,7 +29,7 @@ final class WarmUpTest {
   void itOutlastsTheGateOnlyWhereOthersCanServeManyClients(
       long entries, int mates, boolean goesOn) {
     WarmUp warmUp = new WarmUp(WarmUp.Terms.USUAL);
-    warmUp.gateOpened(entries, () -> CompletableFuture.completedFuture(mates));
+    warmUp.portOpened(entries, () -> CompletableFuture.completedFuture(mates));
     assertThat(warmUp.isUnderWay()).isEqualTo(goesOn);
   }
 
