@@ -11,7 +11,6 @@ import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
-import dev.ratchet.directory.search.PopularEntries;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.tree.DirectoryIdentity;
 import dev.ratchet.directory.tree.Tree;
@@ -73,7 +72,6 @@ public final class Directory implements AutoCloseable {
   private final Duration tombstoneLifetime;
   private final LongSupplier purgeHorizon;
 
-  private final PopularEntries popular = new PopularEntries();
 
   private Directory(PublishedState published, StoreSettings settings) {
     this.published = published;
@@ -291,12 +289,6 @@ public final class Directory implements AutoCloseable {
   /** Says that a client has been given this entry's name, and may soon come back with it. */
   public void noteFound(Entry entry) {
     published.tree().recentlyFound().note(entry.row());
-    popular.note(entry.id());
-  }
-
-  /** The IDs that {@link #noteFound} is given again and again, the most frequent first. */
-  public long[] popularEntries() {
-    return popular.list();
   }
 
   /** The same as {@link #get(Dn)}, and faster soon after {@link #noteFound}. */

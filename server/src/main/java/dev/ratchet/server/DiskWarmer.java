@@ -6,10 +6,6 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.upkeep.Pace;
 import dev.ratchet.directory.upkeep.Prefetch;
-import dev.ratchet.model.ByteReader;
-import dev.ratchet.model.ByteWriter;
-import dev.ratchet.peer.PeerNetwork;
-import dev.ratchet.peer.Topic;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.server.config.Setting;
@@ -20,30 +16,14 @@ import java.lang.System.Logger.Level;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Prepares a server whose entries do not fit its cache for its first clients. At the gate it reads
- * the index that sign-ins use, and the entries that are popular at another server of its site. Once
- * it serves, it reads on for as far as the machine has memory.
+ * the index that sign-ins use. Once it serves, it reads on for as far as the machine has memory.
  */
 final class DiskWarmer {
   private static final System.Logger LOG = System.getLogger(ServerLog.EVENTS);
-
-  /** One reader would wait for each answer of a network disk. */
-  private static final int READERS = 16;
-
-  /** About 3,000 entries a second, which leaves the cores to the catch-up. */
-  private static final long BATCH_NANOS = MILLISECONDS.toNanos(5);
 
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
@@ -53,42 +33,30 @@ final class DiskWarmer {
   private final Server server;
   private final Run run;
   private final Storage storage;
-  private final PeerNetwork network;
   private final Prefetch prefetch;
 
   private DiskWarmer(
-      Server server, Run run, Storage storage, PeerNetwork network, Directory directory) {
+      Server server, Run run, Storage storage, Directory directory) {
     this.server = server;
     this.run = run;
     this.storage = storage;
-    this.network = network;
     this.prefetch = directory.prefetch(storage::isOpen);
   }
 
   /** The thread ends with the run. */
-  static void start(Server server, Run run, Storage storage, PeerNetwork network) {
+  static void start(Server server, Run run, Storage storage) {
     if (storage.directory().orElse(null) instanceof Directory directory) {
-      network.serve(
-          Topic.POPULAR_ENTRIES,
-          _ -> CompletableFuture.supplyAsync(() -> encodePopular(directory)));
-      DiskWarmer warmer = new DiskWarmer(server, run, storage, network, directory);
+      DiskWarmer warmer = new DiskWarmer(server, run, storage, directory);
       if (warmer.prefetch.isNeeded()) {
         Thread.ofPlatform().name("disk-warm").daemon().start(warmer::warm);
       }
     }
   }
 
-  private static byte[] encodePopular(Directory directory) {
-    ByteWriter out = new ByteWriter();
-    Arrays.stream(directory.popularEntries()).forEach(out::varLong);
-    return out.toArray();
-  }
-
   private void warm() {
     try {
       awaitEndOfGate(SHORT_GATE_NANOS);
       prefetch.signInIndex(pace());
-      readPopular();
       prefetch.tableIndexes(pace());
       awaitEndOfGate(Long.MAX_VALUE);
       prefetch.namesAndEntries(roomBytes());
@@ -110,49 +78,6 @@ final class DiskWarmer {
     for (long waited = 0; waited < mostNanos && isAtGate(); waited += POLL_NANOS) {
       LockSupport.parkNanos(POLL_NANOS);
     }
-  }
-
-  /** Only at the gate: afterwards these reads would queue in front of the clients' own. */
-  private void readPopular() {
-    ByteReader ids = new ByteReader(askSite());
-    int count = 0;
-    try (ExecutorService readers =
-        Executors.newFixedThreadPool(
-            READERS, Thread.ofPlatform().name("disk-warm").daemon().factory())) {
-      while (ids.hasMore() && isAtGate()) {
-        long due = System.nanoTime() + BATCH_NANOS;
-        List<CompletableFuture<Void>> batch = new ArrayList<>();
-        while (ids.hasMore() && batch.size() < READERS) {
-          long id = ids.varLong();
-          batch.add(CompletableFuture.runAsync(() -> prefetch.entry(id), readers));
-        }
-        batch.forEach(CompletableFuture::join);
-        count += batch.size();
-        LockSupport.parkNanos(due - System.nanoTime());
-      }
-    }
-    if (count > 0) {
-      LOG.log(
-          Level.INFO, "read " + count + " entries that are popular in this site ahead of clients");
-    }
-  }
-
-  /** Empty if nobody answers. */
-  private byte[] askSite() {
-    while (isAtGate()) {
-      try {
-        List<String> mates =
-            server.ask(Optional.of(run), replica -> replica.status().servingMates()).join();
-        if (!mates.isEmpty()) {
-          String mate = mates.get(ThreadLocalRandom.current().nextInt(mates.size()));
-          return network.call(mate, Topic.POPULAR_ENTRIES, new byte[0]).join();
-        }
-      } catch (CompletionException unanswered) {
-        break;
-      }
-      LockSupport.parkNanos(POLL_NANOS);
-    }
-    return new byte[0];
   }
 
   private boolean isAtGate() {

@@ -302,7 +302,7 @@ final class Run implements Host {
         });
     server.opened(made);
     opened.directory().ifPresent(it -> server.warmUp().storeOpened(it.published().entries()));
-    DiskWarmer.start(server, this, opened, peers.get());
+    DiskWarmer.start(server, this, opened);
     return made;
   }
 

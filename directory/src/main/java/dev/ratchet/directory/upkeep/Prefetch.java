@@ -64,11 +64,6 @@ public final class Prefetch {
     }
   }
 
-  /** Any thread. */
-  public void entry(long id) {
-    var _ = store.uncachedRow(id);
-  }
-
   /**
    * As much as fits in {@code roomBytes} beside what went before. Clients keep half of the disk.
    */

@@ -2,11 +2,9 @@ package dev.ratchet.directory.upkeep;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.fixture.Fixture;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,20 +21,6 @@ class PrefetchTest {
         Fixture.of(
             temp.resolve("s"),
             IntStream.range(0, 1_000).mapToObj(i -> "uid=u" + i + ",dc=x").toArray(String[]::new));
-  }
-
-  @Test
-  void entriesThatAreFoundOftenComeFirstAndTheRestNotAtAll() {
-    List<Entry> all = store.all();
-    all.forEach(store.directory::noteFound);
-    for (int i = 0; i < 2_000; i++) {
-      store.directory.noteFound(all.get(500));
-      if (i % 20 == 0) {
-        store.directory.noteFound(all.get(7));
-      }
-    }
-    assertThat(store.directory.popularEntries())
-        .containsExactly(all.get(500).id(), all.get(7).id());
   }
 
   @Test
