@@ -21,25 +21,34 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Script}'s entries in a temporary store, behind a front end of their own. */
 final class ScratchDirectory {
-  /** Decides before each connection, and may wait first. */
+  /** One connection keeps under one core busy, and the compilers need the fourth. */
+  static final int MOST_AT_ONCE = 3;
+
   interface Pace {
-    boolean wantsMoreThan(int connections) throws IOException, InterruptedException;
+    /** How many connections to make now, or 0 to end. It may wait first. */
+    int next(int made) throws IOException, InterruptedException;
   }
 
   private ScratchDirectory() {}
 
   /** Makes the directory, plays the script on it and deletes it. Returns the result codes seen. */
   static SortedSet<Integer> play(@Nullable TlsFiles certificate, Pace pace)
-      throws IOException, InterruptedException, LDAPException {
+      throws IOException, InterruptedException, ExecutionException, LDAPException {
     Script script = new Script();
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     SortedSet<Integer> codes = new TreeSet<>();
@@ -51,12 +60,21 @@ final class ScratchDirectory {
           Security security =
               new Security(directory, replica.writer, replica, SiteHelp.NONE, audit);
           LdapServer ldap =
-              new LdapServer(new LdapSettings(anyPort, null, certificate, 1, Limits.DEFAULTS))) {
+              new LdapServer(new LdapSettings(anyPort, null, certificate, MOST_AT_ONCE, Limits.DEFAULTS))) {
         ldap.logNoSlowRequests();
         ldap.open(directory, security, replica);
-        try (ScriptedClient client = new ScriptedClient(ldap.address(), certificate != null)) {
-          for (int made = 0; pace.wantsMoreThan(made); made++) {
-            codes.addAll(client.play(script.requests(made)));
+        try (ScriptedClient client = new ScriptedClient(ldap.address(), certificate != null);
+            ExecutorService threads =
+                Executors.newCachedThreadPool(Thread.ofPlatform().name("warm-up").daemon().factory())) {
+          for (int made = 0, more; (more = pace.next(made)) > 0; ) {
+            List<Callable<List<Integer>>> connections = new ArrayList<>();
+            while (connections.size() < more) {
+              List<byte[]> requests = script.requests(made++);
+              connections.add(() -> client.play(requests));
+            }
+            for (Future<List<Integer>> played : threads.invokeAll(connections)) {
+              codes.addAll(played.get());
+            }
           }
         }
       }

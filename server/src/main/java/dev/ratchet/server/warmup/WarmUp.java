@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -128,10 +129,10 @@ public final class WarmUp implements AutoCloseable {
       if (stopped.getCount() > 0) {
         IdleCores idle = new IdleCores();
         if (awaitIdleCores(idle)) {
-          var _ = ScratchDirectory.play(certificate.get(), count -> wantsMore(count, idle));
+          var _ = ScratchDirectory.play(certificate.get(), count -> wantsMore(count, idle) ? atOnce() : 0);
         }
       }
-    } catch (IOException | InterruptedException | LDAPException | RuntimeException e) {
+    } catch (IOException | InterruptedException | ExecutionException | LDAPException | RuntimeException e) {
       LOG.log(Level.INFO, "could not warm up, so the first clients may wait longer: " + e);
     } finally {
       stop();
@@ -150,6 +151,10 @@ public final class WarmUp implements AutoCloseable {
       }
     }
     return stopped.getCount() > 0;
+  }
+
+  private int atOnce() {
+    return isAwaited() ? ScratchDirectory.MOST_AT_ONCE : 1;
   }
 
   private boolean isAwaited() {

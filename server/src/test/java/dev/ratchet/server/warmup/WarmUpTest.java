@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class WarmUpTest {
   @Test
   void everyRequestSucceedsAgainAndAgain() throws Exception {
-    assertThat(ScratchDirectory.play(null, made -> made < 3 * Script.USERS))
+    assertThat(ScratchDirectory.play(null, made -> made < 3 * Script.USERS ? ScratchDirectory.MOST_AT_ONCE : 0))
         .containsExactly(ResultCode.SUCCESS_INT_VALUE);
   }
 
@@ -49,7 +49,7 @@ final class WarmUpTest {
     TlsFiles certificate =
         new TlsFiles(
             credentials.resolve(Credentials.CERTIFICATE), credentials.resolve(Credentials.KEY));
-    assertThat(ScratchDirectory.play(certificate, made -> made < 2))
+    assertThat(ScratchDirectory.play(certificate, made -> made < 2 ? 1 : 0))
         .containsExactly(ResultCode.SUCCESS_INT_VALUE);
   }
 }
