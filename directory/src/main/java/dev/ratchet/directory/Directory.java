@@ -72,7 +72,6 @@ public final class Directory implements AutoCloseable {
   private final Duration tombstoneLifetime;
   private final LongSupplier purgeHorizon;
 
-
   private Directory(PublishedState published, StoreSettings settings) {
     this.published = published;
     reachedUsn = published.reachedUsn();

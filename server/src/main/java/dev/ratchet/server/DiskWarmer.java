@@ -35,8 +35,7 @@ final class DiskWarmer {
   private final Storage storage;
   private final Prefetch prefetch;
 
-  private DiskWarmer(
-      Server server, Run run, Storage storage, Directory directory) {
+  private DiskWarmer(Server server, Run run, Storage storage, Directory directory) {
     this.server = server;
     this.run = run;
     this.storage = storage;

@@ -60,12 +60,14 @@ final class ScratchDirectory {
           Security security =
               new Security(directory, replica.writer, replica, SiteHelp.NONE, audit);
           LdapServer ldap =
-              new LdapServer(new LdapSettings(anyPort, null, certificate, MOST_AT_ONCE, Limits.DEFAULTS))) {
+              new LdapServer(
+                  new LdapSettings(anyPort, null, certificate, MOST_AT_ONCE, Limits.DEFAULTS))) {
         ldap.logNoSlowRequests();
         ldap.open(directory, security, replica);
         try (ScriptedClient client = new ScriptedClient(ldap.address(), certificate != null);
             ExecutorService threads =
-                Executors.newCachedThreadPool(Thread.ofPlatform().name("warm-up").daemon().factory())) {
+                Executors.newCachedThreadPool(
+                    Thread.ofPlatform().name("warm-up").daemon().factory())) {
           for (int made = 0, more; (more = pace.next(made)) > 0; ) {
             List<Callable<List<Integer>>> connections = new ArrayList<>();
             while (connections.size() < more) {

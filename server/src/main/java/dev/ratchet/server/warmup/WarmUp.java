@@ -129,10 +129,16 @@ public final class WarmUp implements AutoCloseable {
       if (stopped.getCount() > 0) {
         IdleCores idle = new IdleCores();
         if (awaitIdleCores(idle)) {
-          var _ = ScratchDirectory.play(certificate.get(), count -> wantsMore(count, idle) ? atOnce() : 0);
+          var _ =
+              ScratchDirectory.play(
+                  certificate.get(), count -> wantsMore(count, idle) ? atOnce() : 0);
         }
       }
-    } catch (IOException | InterruptedException | ExecutionException | LDAPException | RuntimeException e) {
+    } catch (IOException
+        | InterruptedException
+        | ExecutionException
+        | LDAPException
+        | RuntimeException e) {
       LOG.log(Level.INFO, "could not warm up, so the first clients may wait longer: " + e);
     } finally {
       stop();

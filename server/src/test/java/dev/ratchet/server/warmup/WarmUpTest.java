@@ -20,7 +20,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class WarmUpTest {
   @Test
   void everyRequestSucceedsAgainAndAgain() throws Exception {
-    assertThat(ScratchDirectory.play(null, made -> made < 3 * Script.USERS ? ScratchDirectory.MOST_AT_ONCE : 0))
+    assertThat(
+            ScratchDirectory.play(
+                null, made -> made < 3 * Script.USERS ? ScratchDirectory.MOST_AT_ONCE : 0))
         .containsExactly(ResultCode.SUCCESS_INT_VALUE);
   }
 
