@@ -196,12 +196,20 @@ groups:
           action: Find its line in the audit log. Outside an emergency, run commands with --as.
       - alert: RatchetBackupOld
         # By the server's own clock. With no backup on record, the time is 0.
-        expr: min(ratchet_clock_seconds - ratchet_last_backup_timestamp_seconds) > 26 * 3600
+        expr: min(ratchet_clock_seconds - (ratchet_last_backup_timestamp_seconds != 0)) > 26 * 3600
         for: 15m
         labels: { severity: warning }
         annotations:
           summary: No good backup has been made for over a day.
           action: Run `ratchet backup`, and find out why its timer did not.
+      - alert: RatchetNoBackup
+        # A new or upgraded cluster has none on record until its first night.
+        expr: max(ratchet_last_backup_timestamp_seconds) == 0
+        for: 26h
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster has run for over a day, and has no good backup on record.
+          action: Run `ratchet backup`, and enable ratchet-backup.timer on one server.
       - alert: RatchetConflicts
         expr: max(ratchet_conflicts) > 0
         for: 5m

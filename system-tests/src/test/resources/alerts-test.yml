@@ -243,6 +243,19 @@ tests:
       - expr: *firing
         eval_time: 5m
         exp_samples: []
+  - name: a new cluster has one night for its first backup
+    interval: 5m
+    input_series:
+      - { series: 'ratchet_clock_seconds{job="ratchet", instance="a1"}', values: 100000+300x330 }
+      - { series: 'ratchet_last_backup_timestamp_seconds{job="ratchet", instance="a1"}', values: 0+0x330 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25h
+        exp_samples: []
+      - expr: *firing
+        eval_time: 27h
+        exp_samples:
+          - { labels: '{alertname="RatchetNoBackup", severity="warning"}', value: 1 }
   - name: the last backup grows older than a day
     interval: 1m
     input_series:

@@ -45,5 +45,5 @@
   when: ratchet_file is changed and ratchet_service is not changed
 
 - name: Wait until the cluster is healthy
-  ansible.builtin.command: ratchet status --check --wait {{ ratchet_wait }}
+  ansible.builtin.command: ratchet status --unattended --check --wait {{ ratchet_wait }}
   changed_when: false

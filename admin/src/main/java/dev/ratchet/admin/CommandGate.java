@@ -58,9 +58,10 @@ record CommandGate(AdminSessions sessions, CommandTickets tickets, CommandAudit 
     }
     String actor = "operator:" + ServedDirectory.operatorOf(request);
     // A command of release 0.7.0 neither names itself nor says when it begins.
-    if (!request.header(ClusterAccess.BEGINS_HEADER).isEmpty()
+    String begins = request.header(ClusterAccess.BEGINS_HEADER);
+    if (!begins.isEmpty()
         || (request.header(ClusterAccess.COMMAND_HEADER).isEmpty() && changes(request))) {
-      audit.secretUsed(client, actor, words(request));
+      audit.secretUsed(client, actor, words(request), begins.equals(ClusterAccess.UNATTENDED));
     }
     return audited(request, actor, "; with the cluster secret", answer);
   }

@@ -46,6 +46,7 @@ import dev.ratchet.reconcile.api.Undo;
 import dev.ratchet.reconcile.plan.UndeletePlan;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.security.Security;
+import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.server.Drain;
 import dev.ratchet.server.Server;
 import dev.ratchet.store.StoreClosedException;
@@ -202,19 +203,19 @@ final class Routes implements HttpPort.Handler {
                   new Browser(directory, trail)
                       .values(request.text("dn"), request.text("attribute"), request.page()));
       case "GET /api/history" -> new HistoryRoutes(served).page(request);
-      case "GET /api/conflicts" -> served.read(directory -> new ConflictList(directory).describe());
+      case "GET /api/conflicts" -> served.read(request, (directory, trail) -> new ConflictList(directory).describe(trail));
       case "GET /api/deleted" ->
-          served.read(directory ->
-              new Undeletes(directory)
-                  .list(request.text("under"), request.text("since"), request.number("limit")));
+          served.read(request, (directory, trail) ->
+              named(new Undeletes(directory)
+                  .list(request.text("under"), request.text("since"), request.number("limit")), trail));
       case "GET /api/undeletion" ->
-          served.read(directory ->
+          served.read(request, (directory, trail) ->
               UndeletePlan.of(
-                  new Undeletes(directory)
+                  named(new Undeletes(directory)
                       .plan(
                           request.text("entry"),
                           request.text("subtree").equals("yes"),
-                          request.text("since")),
+                          request.text("since")), trail),
                   directory));
       case "POST /api/undelete" ->
           served.read(directory ->
@@ -229,6 +230,11 @@ final class Routes implements HttpPort.Handler {
                   .change(request.body(Change.class), request.text("first-use").equals("yes")));
       default -> forCommands(route, request);
     };
+  }
+
+  private static Undo.DeletedEntries named(Undo.DeletedEntries deleted, ReadTrail trail) {
+    deleted.entries().forEach(_ -> trail.sends(null));
+    return deleted;
   }
 
   private Object forCommands(String route, AdminRequest request) throws IOException {

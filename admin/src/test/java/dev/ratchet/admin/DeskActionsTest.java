@@ -18,13 +18,16 @@ import dev.ratchet.admin.desk.DeskActions;
 import dev.ratchet.admin.desk.DeskView;
 import dev.ratchet.platform.Json;
 import dev.ratchet.reconcile.write.OperatorWrites;
+import dev.ratchet.schema.Types;
 import dev.ratchet.security.Security;
+import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.write.fixture.TwoStores;
 import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.Requester;
 import dev.ratchet.write.request.WriteOptions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
@@ -55,6 +58,19 @@ class DeskActionsTest extends TwoStores {
     assertThatThrownBy(() -> take(reset)).hasMessageContaining("has changed");
     assertThat(security.bind(ANN, password.getBytes(UTF_8), "").join().code())
         .isEqualTo(ResultCode.SUCCESS);
+  }
+
+  @Test
+  void anAccountThatIsFoundInTwoWaysIsAuditedOnce() {
+    List<Long> counts = new ArrayList<>();
+    ReadTrail trail = new ReadTrail((_, _, _, _, entries) -> counts.add(entries), List::of);
+    trail.tests(Types.USER_PASSWORD, null, false);
+
+    new DeskView(east.directory, security, security.readAccess(security.operator()).leavingAllIn(trail))
+        .findAccounts("ann");
+
+    assertThat(trail.report("search", "o=h", ResultCode.SUCCESS, "")).isTrue();
+    assertThat(counts).containsExactly(1L);
   }
 
   @Test

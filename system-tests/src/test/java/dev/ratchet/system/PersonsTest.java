@@ -63,16 +63,21 @@ class PersonsTest {
       cluster
           .ratchet("status", "--as", dn("monitor"), "--password-file", home.resolve("monitor"))
           .ok();
+      cluster.ratchet("backup", home.resolve("nightly"), "--unattended").ok();
+      cluster.ratchet("export", "--unattended").failsWith("only for status, backup and archive");
+      assertThat(lines(cluster)).anyMatch(line -> line.contains("nightly; with the cluster secret, unattended"));
       cluster.ratchet("status").ok();
       assertThat(cluster.metrics("s0")).contains("\nratchet_secret_commands_total 1.0\n");
       assertThat(lines(cluster)).anyMatch(line -> line.contains("status; with the cluster secret"));
+
+      assertListsAreAudited(cluster);
 
       // The name that a command gives itself opens no route.
       AdminClient posing =
           new AdminClient(
               new PersonProof(
                   new CommandSignIn(
-                      "operator", "operator-password", new Invocation("status", "", "")),
+                      "operator", "operator-password", new Invocation("status", "", "", false)),
                   cluster.lab().credentials().resolve("ca.crt")),
               Cluster.PATIENCE,
               _ -> {},
@@ -101,7 +106,7 @@ class PersonsTest {
       Keyring before = Credentials.load(cluster.lab().credentials());
       AdminClient peer = new AdminClient(() -> before, Cluster.PATIENCE);
       var signIn =
-          new CommandSignIn("monitor", "monitor-password", new Invocation("status", "", ""));
+          new CommandSignIn("monitor", "monitor-password", new Invocation("status", "", "", false));
       Ticket ticket = peer.post(url, "voucher/command", signIn, Ticket.class);
       assertThat(peer.post(url, "voucher/ticket", ticket, Person.class))
           .isEqualTo(new Person(dn("monitor"), List.of(Role.MONITOR)));
@@ -155,6 +160,28 @@ class PersonsTest {
       eventually(() -> as(cluster, "operator", "s1", "drain", "s0").failsWith("cannot sign in"));
       assertThat(lines(cluster)).anyMatch(line -> isCommand(line, "operator", 49, "drain s0"));
     }
+  }
+
+  private void assertListsAreAudited(Cluster cluster) throws IOException {
+    cluster.modify("s0", """
+        dn: cn=own-phones,cn=config
+        changetype: add
+        objectClass: ratchetUniqueRule
+        ratchetAttribute: homePhone
+        """).ok();
+    assertThat(as(cluster, "administrator", "s0", "conflicts", "list").ok()).contains("555-0100");
+    cluster.modify("s0", """
+        dn: cn=names,cn=config
+        changetype: add
+        objectClass: ratchetAuditRule
+
+        dn: %s
+        changetype: delete
+        """.formatted(dn("auditor"))).ok();
+    assertThat(as(cluster, "administrator", "s0", "deleted").ok()).contains(dn("auditor"));
+    assertThat(lines(cluster))
+        .anyMatch(line -> line.contains("/api/conflicts; returns homePhone"))
+        .anyMatch(line -> line.contains("/api/deleted\",\"entries\":1}"));
   }
 
   private static Cluster clusterWithRoles() throws IOException {

@@ -32,6 +32,9 @@ public final class ClusterAccess {
   /** On the first request that a command with the secret sends to each server. */
   public static final String BEGINS_HEADER = "Ratchet-Begins";
 
+  /** That header's value, if the command is {@link Invocation#unattended}. */
+  public static final String UNATTENDED = "unattended";
+
   /** The scheme of the Authorization header with which a person's command shows its ticket. */
   public static final String TICKET = "Ticket ";
 

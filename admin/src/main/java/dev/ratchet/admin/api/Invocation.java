@@ -9,10 +9,11 @@ import java.util.Set;
  * @param name such as {@code secret rotate}
  * @param subject what it is run on, or empty
  * @param operator USER@HOST
+ * @param unattended whether it is a service's or a timer's, which has nobody to act as
  */
-public record Invocation(String name, String subject, String operator) {
+public record Invocation(String name, String subject, String operator, boolean unattended) {
   /** For the requests that servers send each other. */
-  public static final Invocation NONE = new Invocation("", "", "");
+  public static final Invocation NONE = new Invocation("", "", "", false);
 
   private static final Set<String> READING =
       Set.of(
@@ -29,6 +30,11 @@ public record Invocation(String name, String subject, String operator) {
 
   public String words() {
     return (name + " " + subject).strip();
+  }
+
+  /** Those that the package and its playbook run by themselves. */
+  public boolean mayBeUnattended() {
+    return Set.of("status", "backup", "archive").contains(name);
   }
 
   public boolean mayChange() {

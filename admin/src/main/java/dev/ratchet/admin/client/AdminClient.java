@@ -197,7 +197,7 @@ public final class AdminClient {
     connection.setRequestProperty(ClusterAccess.COMMAND_HEADER, encode(command.words()));
     URI server = URI.create(url).resolve("/");
     if (!command.equals(Invocation.NONE) && !told.contains(server)) {
-      connection.setRequestProperty(ClusterAccess.BEGINS_HEADER, "yes");
+      connection.setRequestProperty(ClusterAccess.BEGINS_HEADER, command.unattended() ? ClusterAccess.UNATTENDED : "yes");
     }
     if (URI.create(url).getRawFragment() instanceof String readOnly) {
       connection.setRequestProperty(ClusterAccess.READ_ONLY_HEADER, readOnly);

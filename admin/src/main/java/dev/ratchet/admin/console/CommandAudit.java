@@ -22,9 +22,13 @@ public final class CommandAudit {
     write("command", client, actor, result, words + "; " + note);
   }
 
-  public void secretUsed(String client, String actor, String words) {
-    withSecret.increment();
-    write("secret", client, actor, ResultCode.SUCCESS, words + "; with the cluster secret");
+  /** An unattended command is not counted, or the alert would fire every night and be ignored. */
+  public void secretUsed(String client, String actor, String words, boolean unattended) {
+    if (!unattended) {
+      withSecret.increment();
+    }
+    String mark = "; with the cluster secret" + (unattended ? ", unattended" : "");
+    write("secret", client, actor, ResultCode.SUCCESS, words + mark);
   }
 
   public long commandsWithSecret() {

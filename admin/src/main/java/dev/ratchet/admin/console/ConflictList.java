@@ -7,6 +7,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.verify.ConflictReport;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.signin.AccountName;
 import dev.ratchet.security.signin.CodeUses;
@@ -22,11 +23,27 @@ import java.util.stream.Stream;
 public record ConflictList(Directory directory) {
   /**
    * A conflict, and the entries that make it one: the listed entry, and its rival if it has one.
+   *
+   * @param attribute the one whose value it shows, or empty
    */
-  record Found(Conflict conflict, List<Entry> entries) {}
+  record Found(Conflict conflict, List<Entry> entries, String attribute) {
+ Found showing(String name) {
+ return new Found(conflict, entries, name);
+ }
+ }
 
-  public Conflicts describe() {
-    return new Conflicts(Stream.concat(all().map(Found::conflict), definitions()).toList());
+  public Conflicts describe(ReadTrail trail) {
+    return new Conflicts(Stream.concat(all().map(found -> shown(found, trail)), definitions()).toList());
+  }
+
+  private Conflict shown(Found found, ReadTrail trail) {
+    for (Entry entry : found.entries) {
+      trail.sends(entry);
+      if (!found.attribute.isEmpty()) {
+        trail.shows(entry, directory.schema().attr(found.attribute).type());
+      }
+    }
+    return found.conflict;
   }
 
   /** These are settled by modifying cn=schema, and not by renaming or deleting an entry. */
@@ -120,7 +137,7 @@ public record ConflictList(Directory directory) {
       Entry first = clash.entries().getFirst();
       String detail =
           "Its %s %s is also that of %s.".formatted(clash.attribute(), clash.value(), first.dn());
-      return clash.entries().stream().skip(1).map(entry -> found(kind, detail, entry, first));
+      return clash.entries().stream().skip(1).map(entry -> found(kind, detail, entry, first).showing(clash.attribute()));
     });
   }
 
@@ -128,6 +145,6 @@ public record ConflictList(Directory directory) {
     Entry listed = entries[0];
     return new Found(
         new Conflict(kind, listed.dn().toString(), detail, listed.uuid().toString()),
-        List.of(entries));
+        List.of(entries), "");
   }
 }

@@ -119,7 +119,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
         .mapToObj(directory::get)
         .flatMap(Stream::ofNullable)
         .filter(wanted.and(entry -> access.attribute(entry, Types.UID)))
-        .forEach(entry -> found.put(entry.id(), found(entry)));
+        .forEach(entry -> found.computeIfAbsent(entry.id(), _ -> found(entry)));
     Cursor cursor =
         search(
             Filter.compile(names.candidates(), directory.schema()),
@@ -127,7 +127,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
                 names.matches(entry, type -> access.attribute(entry, type)) && wanted.test(entry));
     while (!cursor.done() && cursor.examined() < MAX_EXAMINED && found.size() < MAX_FOUND) {
       if (cursor.next() instanceof Entry entry) {
-        found.put(entry.id(), found(entry));
+        found.computeIfAbsent(entry.id(), _ -> found(entry));
       }
     }
     return new Desk.Results(List.copyOf(found.values()), !cursor.done());

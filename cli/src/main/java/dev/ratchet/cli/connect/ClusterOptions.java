@@ -84,7 +84,12 @@ public final class ClusterOptions {
           "With --as, the authority of the servers' certificates. Default: ca.crt in the credentials.")
   @Nullable Path authority;
 
-  private Invocation command = new Invocation("unnamed", "", "");
+  @Option(
+      names = "--unattended",
+      description = "For status, backup or archive in a timer or service: its use of the cluster secret is logged, and fires no alert.")
+  boolean unattended;
+
+  private Invocation command = new Invocation("unnamed", "", "", false);
   private @Nullable PersonProof signIn;
   private @Nullable AdminClient client;
 
@@ -141,6 +146,8 @@ public final class ClusterOptions {
   public Connection connect() throws IOException {
     if (timeoutSeconds < 1) {
       throw new ConfigException("--timeout must be at least 1");
+    } else if (unattended && !command.mayBeUnattended()) {
+      throw new ConfigException("--unattended is only for status, backup and archive; use --as");
     }
     List<Member> contacts = new ArrayList<>();
     List<Member> peers = new ArrayList<>();
@@ -221,7 +228,7 @@ public final class ClusterOptions {
 
   /** Before the command runs. */
   public void nameCommand(String name, String subject) throws IOException {
-    command = new Invocation(name, subject, operator());
+    command = new Invocation(name, subject, operator(), unattended);
   }
 
   /** Why the person's sign-in was refused, if it was. That is the cause of any later failure. */
