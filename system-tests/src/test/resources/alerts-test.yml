@@ -246,7 +246,7 @@ tests:
   - name: a new cluster has one night for its first backup
     interval: 5m
     input_series:
-      - { series: 'ratchet_clock_seconds{job="ratchet", instance="a1"}', values: 100000+300x330 }
+      - { series: 'ratchet_clock_seconds{job="ratchet", instance="a1"}', values: 0+300x330 }
       - { series: 'ratchet_last_backup_timestamp_seconds{job="ratchet", instance="a1"}', values: 0+0x330 }
     promql_expr_test:
       - expr: *firing

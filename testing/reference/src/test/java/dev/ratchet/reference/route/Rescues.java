@@ -93,16 +93,18 @@ public final class Rescues {
       new Recovery(entries, new Recoveries(server.directory(), writes(server)), List.of(), false)
           .run(entries.choose(List.of(Tree.BASE_DN), true), it -> problems.add(it.problem()));
     }
-    // An end that came while its member or group was deleted shows until a server has saved that.
-    server.finishChores();
     if (problems.stream().allMatch(String::isEmpty)) {
-      compare(
-          "recover",
-          sight,
+      Predicate<String> judged =
           line ->
               !hasNamed(sight)
                   || (start().tree.isLive(Expected.entryOf(line))
-                      && !isOfNames(Expected.attributeOf(line))));
+                      && !isOfNames(Expected.attributeOf(line)));
+      // An end that came while its member or group was deleted shows until a server has saved that.
+      // The membership itself must be over at once.
+      String end = Attribute.MEMBER_END.ldapName;
+      compare("recover", sight, judged.and(line -> !Expected.attributeOf(line).equals(end)));
+      server.finishChores();
+      compare("recover", sight, judged);
     }
   }
 
