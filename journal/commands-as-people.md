@@ -32,6 +32,16 @@ The admin port spoke plain HTTP on loopback, where any local user can take the p
 - **A server at its gate has no audit log open**, and the commands of an emergency go there. It opens the file for that one line.
 - **An auditor is no administrator**, so read rules hold for the history too.
 
+## Jobs that have nobody to act as
+
+The package's nightly backup, the archive's unit and the playbook's health check all use the secret. So the alert on its use would have fired every night, and been switched off. These options were weighed on paper.
+
+| Option | Verdict |
+|---|---|
+| An account for each job | No. A backup needs an administrator, so a second key to everything would lie beside the secret. Anyone could lock it out, and an upgrade cannot create it. |
+| Never count `status`, `backup` and `archive` | No. An operator's own backup with the secret is just what the alert should show. |
+| **`--unattended`, for those three** | Chosen. The line stays, and only the count goes. It is the command's own claim, but a holder of the secret could already pose as a server. |
+
 ## A wrong guess
 
 `follow` already had a `--password-file`. The first attempt renamed the new option in every other command as the command line was built. picocli passes a method's arguments by the options' order, so `group add` failed with "argument type mismatch". Only `follow` renames now.

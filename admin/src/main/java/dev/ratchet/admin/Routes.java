@@ -203,20 +203,32 @@ final class Routes implements HttpPort.Handler {
                   new Browser(directory, trail)
                       .values(request.text("dn"), request.text("attribute"), request.page()));
       case "GET /api/history" -> new HistoryRoutes(served).page(request);
-      case "GET /api/conflicts" -> served.read(request, (directory, trail) -> new ConflictList(directory).describe(trail));
+      case "GET /api/conflicts" ->
+          served.read(request, (directory, trail) -> new ConflictList(directory).describe(trail));
       case "GET /api/deleted" ->
-          served.read(request, (directory, trail) ->
-              named(new Undeletes(directory)
-                  .list(request.text("under"), request.text("since"), request.number("limit")), trail));
+          served.read(
+              request,
+              (directory, trail) ->
+                  named(
+                      new Undeletes(directory)
+                          .list(
+                              request.text("under"),
+                              request.text("since"),
+                              request.number("limit")),
+                      trail));
       case "GET /api/undeletion" ->
-          served.read(request, (directory, trail) ->
-              UndeletePlan.of(
-                  named(new Undeletes(directory)
-                      .plan(
-                          request.text("entry"),
-                          request.text("subtree").equals("yes"),
-                          request.text("since")), trail),
-                  directory));
+          served.read(
+              request,
+              (directory, trail) ->
+                  UndeletePlan.of(
+                      named(
+                          new Undeletes(directory)
+                              .plan(
+                                  request.text("entry"),
+                                  request.text("subtree").equals("yes"),
+                                  request.text("since")),
+                          trail),
+                      directory));
       case "POST /api/undelete" ->
           served.read(directory ->
               new Undeletes(directory)

@@ -66,7 +66,8 @@ class DeskActionsTest extends TwoStores {
     ReadTrail trail = new ReadTrail((_, _, _, _, entries) -> counts.add(entries), List::of);
     trail.tests(Types.USER_PASSWORD, null, false);
 
-    new DeskView(east.directory, security, security.readAccess(security.operator()).leavingAllIn(trail))
+    new DeskView(
+            east.directory, security, security.readAccess(security.operator()).leavingAllIn(trail))
         .findAccounts("ann");
 
     assertThat(trail.report("search", "o=h", ResultCode.SUCCESS, "")).isTrue();

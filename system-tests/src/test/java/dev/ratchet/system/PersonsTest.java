@@ -65,7 +65,8 @@ class PersonsTest {
           .ok();
       cluster.ratchet("backup", home.resolve("nightly"), "--unattended").ok();
       cluster.ratchet("export", "--unattended").failsWith("only for status, backup and archive");
-      assertThat(lines(cluster)).anyMatch(line -> line.contains("nightly; with the cluster secret, unattended"));
+      assertThat(lines(cluster))
+          .anyMatch(line -> line.contains("nightly; with the cluster secret, unattended"));
       cluster.ratchet("status").ok();
       assertThat(cluster.metrics("s0")).contains("\nratchet_secret_commands_total 1.0\n");
       assertThat(lines(cluster)).anyMatch(line -> line.contains("status; with the cluster secret"));
@@ -163,21 +164,30 @@ class PersonsTest {
   }
 
   private void assertListsAreAudited(Cluster cluster) throws IOException {
-    cluster.modify("s0", """
-        dn: cn=own-phones,cn=config
-        changetype: add
-        objectClass: ratchetUniqueRule
-        ratchetAttribute: homePhone
-        """).ok();
+    cluster
+        .modify(
+            "s0",
+            """
+            dn: cn=own-phones,cn=config
+            changetype: add
+            objectClass: ratchetUniqueRule
+            ratchetAttribute: homePhone
+            """)
+        .ok();
     assertThat(as(cluster, "administrator", "s0", "conflicts", "list").ok()).contains("555-0100");
-    cluster.modify("s0", """
-        dn: cn=names,cn=config
-        changetype: add
-        objectClass: ratchetAuditRule
+    cluster
+        .modify(
+            "s0",
+            """
+            dn: cn=names,cn=config
+            changetype: add
+            objectClass: ratchetAuditRule
 
-        dn: %s
-        changetype: delete
-        """.formatted(dn("auditor"))).ok();
+            dn: %s
+            changetype: delete
+            """
+                .formatted(dn("auditor")))
+        .ok();
     assertThat(as(cluster, "administrator", "s0", "deleted").ok()).contains(dn("auditor"));
     assertThat(lines(cluster))
         .anyMatch(line -> line.contains("/api/conflicts; returns homePhone"))

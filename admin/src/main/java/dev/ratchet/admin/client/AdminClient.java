@@ -197,7 +197,8 @@ public final class AdminClient {
     connection.setRequestProperty(ClusterAccess.COMMAND_HEADER, encode(command.words()));
     URI server = URI.create(url).resolve("/");
     if (!command.equals(Invocation.NONE) && !told.contains(server)) {
-      connection.setRequestProperty(ClusterAccess.BEGINS_HEADER, command.unattended() ? ClusterAccess.UNATTENDED : "yes");
+      connection.setRequestProperty(
+          ClusterAccess.BEGINS_HEADER, command.unattended() ? ClusterAccess.UNATTENDED : "yes");
     }
     if (URI.create(url).getRawFragment() instanceof String readOnly) {
       connection.setRequestProperty(ClusterAccess.READ_ONLY_HEADER, readOnly);

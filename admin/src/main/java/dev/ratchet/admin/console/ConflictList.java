@@ -27,13 +27,14 @@ public record ConflictList(Directory directory) {
    * @param attribute the one whose value it shows, or empty
    */
   record Found(Conflict conflict, List<Entry> entries, String attribute) {
- Found showing(String name) {
- return new Found(conflict, entries, name);
- }
- }
+    Found showing(String name) {
+      return new Found(conflict, entries, name);
+    }
+  }
 
   public Conflicts describe(ReadTrail trail) {
-    return new Conflicts(Stream.concat(all().map(found -> shown(found, trail)), definitions()).toList());
+    return new Conflicts(
+        Stream.concat(all().map(found -> shown(found, trail)), definitions()).toList());
   }
 
   private Conflict shown(Found found, ReadTrail trail) {
@@ -137,7 +138,9 @@ public record ConflictList(Directory directory) {
       Entry first = clash.entries().getFirst();
       String detail =
           "Its %s %s is also that of %s.".formatted(clash.attribute(), clash.value(), first.dn());
-      return clash.entries().stream().skip(1).map(entry -> found(kind, detail, entry, first).showing(clash.attribute()));
+      return clash.entries().stream()
+          .skip(1)
+          .map(entry -> found(kind, detail, entry, first).showing(clash.attribute()));
     });
   }
 
@@ -145,6 +148,7 @@ public record ConflictList(Directory directory) {
     Entry listed = entries[0];
     return new Found(
         new Conflict(kind, listed.dn().toString(), detail, listed.uuid().toString()),
-        List.of(entries), "");
+        List.of(entries),
+        "");
   }
 }

@@ -86,7 +86,8 @@ public final class ClusterOptions {
 
   @Option(
       names = "--unattended",
-      description = "For status, backup or archive in a timer or service: its use of the cluster secret is logged, and fires no alert.")
+      description =
+          "For status, backup or archive in a timer or service: its use of the cluster secret is logged, and fires no alert.")
   boolean unattended;
 
   private Invocation command = new Invocation("unnamed", "", "", false);
