@@ -91,13 +91,15 @@ def generate_backlog(servers: Servers) -> None:
     append_backlog(servers, servers.sources[0], servers.options.backlog, "backlog.json")
 
 
-def append_backlog(servers: Servers, stopped: Server, changes: int, note: str) -> None:
+def append_backlog(
+    servers: Servers, stopped: Server, changes: int, note: str, before: int = 0
+) -> None:
     options = servers.options
     if changes:
         say(f"generating {changes:,} changes")
         must(
             *servers.tool("bench", "backlog", stopped.data),
             *[*hospital(options), *keys(options), "--changes", changes],
-            *["--out", options.work / note],
+            *["--before", before, "--out", options.work / note],
             env=servers.environment("-Xmx4g"),
         )

@@ -59,7 +59,7 @@ def await_mark(servers: Servers, server: Server) -> float:
 
 def write_in_a_cut(servers: Servers) -> None:
     """The far backlog is the older, so the near one decides each key that both have."""
-    own = servers.options.own_backlog
+    own, near = servers.options.own_backlog, servers.options.backlog
     for server in servers.all:
         servers.start(server, capped=server in servers.far)
     for server in servers.all:
@@ -72,7 +72,7 @@ def write_in_a_cut(servers: Servers) -> None:
     if own:
         mate = servers.far[-1]
         servers.stop([mate])
-        founding.append_backlog(servers, mate, own, "own-backlog.json")
+        founding.append_backlog(servers, mate, own, "own-backlog.json", before=near)
         servers.start(mate, capped=True)
     servers.stop(servers.sources)
     founding.generate_backlog(servers)

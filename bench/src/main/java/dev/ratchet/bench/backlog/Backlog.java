@@ -22,6 +22,18 @@ public record Backlog(long changes, boolean unevenKeys, long madeMicros) {
     }
   }
 
+  /**
+   * The same, but ended before one of so many changes begins that is made now or later. That one
+   * then has both the later stamp and the higher version for each password that they share.
+   */
+  public Backlog before(long laterChanges) {
+    if (laterChanges < 0 || laterChanges > MOST_CHANGES) {
+      throw new IllegalArgumentException("no backlog has %,d changes".formatted(laterChanges));
+    }
+    return new Backlog(
+        changes, unevenKeys, madeMicros - laterChanges * BacklogWrites.MICROS_A_WRITE);
+  }
+
   public static Backlog read(Path file) throws IOException {
     try {
       return Json.read(Backlog.class, Files.readAllBytes(file));

@@ -20,7 +20,7 @@ final class BacklogWrites {
   /** Resets, group edits, adds and deletes. No delete comes before the add that it undoes. */
   private static final String TURNS = "rgrarrgargrardgrrgrd";
 
-  private static final int MICROS_A_WRITE = 333;
+  static final int MICROS_A_WRITE = 333;
 
   /** As many cover duties as 256 sessions hold. After that, each new one ends the oldest. */
   private static final int OPEN_COVERS = 4096;

@@ -31,6 +31,12 @@ final class BacklogCommand implements Callable<Integer> {
   boolean uniform;
 
   @Option(
+      names = "--before",
+      paramLabel = "N",
+      description = "Date it before a backlog of N changes, which another site gets next.")
+  long before;
+
+  @Option(
       names = "--out",
       required = true,
       paramLabel = "FILE",
@@ -39,7 +45,7 @@ final class BacklogCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Backlog backlog = new Backlog(changes, !uniform, Clock.micros());
+    Backlog backlog = new Backlog(changes, !uniform, Clock.micros()).before(before);
     backlog.write(out);
     BacklogJournal.append(data, options.hospital(), backlog);
     System.err.printf("Appended %,d changes. Start the server.%n", changes);

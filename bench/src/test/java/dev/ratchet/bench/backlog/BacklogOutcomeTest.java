@@ -74,6 +74,18 @@ class BacklogOutcomeTest {
         .isEqualTo(reads.subList(1, 3));
   }
 
+  @Test
+  void aBacklogDatedBeforeAnotherLosesEachPasswordByStampAndByVersion() {
+    Backlog older = new Backlog(5000, true, backlog.madeMicros() - 1000).before(backlog.changes());
+    BacklogWrites olderWrites = new BacklogWrites(hospital, older);
+    BacklogWrites.Write last = olderWrites.at(older.changes() - 1);
+    BacklogWrites.Write first = writes.at(0);
+
+    assertThat(last.micros()).isLessThan(first.value());
+    assertThat(new BacklogPast(hospital, older, olderWrites).stampOf(last))
+        .isLessThan(new BacklogPast(hospital, backlog, writes).stampOf(first));
+  }
+
   private List<String> violationsAfter(long applied) {
     Map<Key, Long> replica = new HashMap<>();
     for (long index = 0; index < applied; index++) {
