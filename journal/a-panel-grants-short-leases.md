@@ -20,7 +20,7 @@ A lease did two jobs. It proved that the holder knows the site's list of members
 - Nobody elects the panel. Each ask names one, and a member refers to it if it has two servers in common with its own choice. All choose alike in a healthy site: the three after the gatherers, leaving out any that is late.
 - A holder that two of its panel have not answered for two leases names none, and so is back on the old protocol. So the panel takes nothing from what a site survives.
 - A gatherer tells the panel who lacks a write that a quorum showed 6 ms or two usual rounds ago, plus the pause and the WAN's round trip (`Laggards`). That server's leases lapse although it goes on asking. There is no probation.
-- A holder whose journal stands still for the WAN says so, and its hold does not lapse. It could not show a new floor.
+- A holder whose journal waits for the WAN could not show a new floor, so each ask says whether it does. The panel then ignores that it lags, and after 30 ms of standstill its hold does not lapse.
 - Each server follows two gatherers, and takes whichever word comes first.
 
 ## Why it is exact
@@ -109,6 +109,7 @@ In the 50 s after the upgrade, 23 requests failed, against 5 without a panel in 
 
 - The target for the fleet is the WAN's round trip and 15 ms at the median, and it is missed. A round of 20 ms includes the mates' own syncs, witnesses and waits for the WAN. With nearly no lease, the simulator's p99 was still 37 ms.
 - A server that loses half of its time still takes 60 ms for a read. Asking three in place of sixteen did not change that, so it is the floor that it waits for: it must show what the site has saved. It also asks for no new floor while one is unmet, and a write there proves itself current twice.
+- A server that stalls for over 11 ms in the first 30 ms of a WAN cut loses its hold. If the cut has caught a write in its journal, its reads may then wait until the site saves alone. By the code, a change of the panel in those 5 s can do the same. Neither has been measured.
 - A site of up to three keeps leases of 100 ms.
 
 ## What lost, and wrong guesses

@@ -192,7 +192,8 @@ final class Grantor {
     Sent sent = sent(mate);
     if (ask.shortMillis() > 0) {
       long millis = Math.min(ask.shortMillis(), self.timing().lease());
-      boolean lags = self.now() < behindUntil && behind.contains(mate.run());
+      // If the WAN has just been cut, a holder that lost its place could not show its next floor.
+      boolean lags = !ask.waitsForWan() && self.now() < behindUntil && behind.contains(mate.run());
       hold(mate, sent, lags ? 0 : millis, Timing.holdFor(millis), !ask.queued());
     } else if (Panel.hasMost(ask.panel(), panel::contains)) {
       // Servers change their panels one member at a time, and not all at the same moment.

@@ -52,8 +52,16 @@ final class Lease {
     this.grantor = grantor;
   }
 
-  void ask(long now, long turn, List<RunId> panel, long shortMillis, boolean queued) {
-    grantor.send(new LeaseAsk(validUntil <= now || shortMillis > 0, panel, shortMillis, queued));
+  void ask(
+      long now,
+      long turn,
+      List<RunId> panel,
+      long shortMillis,
+      boolean waitsForWan,
+      boolean queued) {
+    grantor.send(
+        new LeaseAsk(
+            validUntil <= now || shortMillis > 0, panel, shortMillis, waitsForWan, queued));
     askedPanel = panel;
     asking = true;
     askedAt = now;

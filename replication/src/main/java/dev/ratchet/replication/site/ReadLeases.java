@@ -77,6 +77,7 @@ final class ReadLeases {
   private List<List<String>> inForce = List.of();
 
   private List<RunId> panel = Panel.NONE;
+  private boolean waitsForWan;
   private boolean queued;
   private long stalledAt;
   private boolean stale = true;
@@ -123,10 +124,12 @@ final class ReadLeases {
   /**
    * Says what the next asks are to name.
    *
-   * @param nowQueued this server shows no more only because its journal waits for another site
+   * @param nowWaitsForWan this server shows no more only because its journal waits for another site
+   * @param nowQueued that wait has become a standstill
    */
-  void askUnder(List<RunId> chosen, boolean nowQueued) {
+  void askUnder(List<RunId> chosen, boolean nowWaitsForWan, boolean nowQueued) {
     panel = chosen;
+    waitsForWan = nowWaitsForWan;
     queued = nowQueued;
   }
 
@@ -349,7 +352,7 @@ final class ReadLeases {
       if (!lease.isAsking()
           && (lease.isMet() || !blocked)
           && self.reached(self.now() + dueAt - now)) {
-        lease.ask(now, turn, named, shortMillis, queued);
+        lease.ask(now, turn, named, shortMillis, waitsForWan, queued);
       }
     }
   }

@@ -147,7 +147,7 @@ final class SiteLeases {
       }
       boolean queued = isQueued(waitsForWan);
       grantor.grant(gathering.panel(), queued);
-      reads.askUnder(gathering.panel(), queued);
+      reads.askUnder(gathering.panel(), waitsForWan, queued);
       if (queued || (waitsForWan && !gathering.panel().isEmpty())) {
         // A server that lost its place as a holder now could not show its next floor.
         reads.use();

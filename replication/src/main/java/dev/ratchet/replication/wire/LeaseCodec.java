@@ -30,7 +30,8 @@ final class LeaseCodec {
       case LeaseAsk m -> {
         out.unsignedByte(121).flag(m.urgent());
         if (format >= Format.SIXTH) {
-          out.list(m.panel(), RunId::write).varLong(m.shortMillis()).flag(m.queued());
+          out.list(m.panel(), RunId::write).varLong(m.shortMillis());
+          out.flag(m.waitsForWan()).flag(m.queued());
         }
       }
       case Grant m -> {
@@ -83,8 +84,8 @@ final class LeaseCodec {
       }
       case 121 ->
           format >= Format.SIXTH
-              ? new LeaseAsk(in.flag(), in.list(RunId::read), in.varLong(), in.flag())
-              : new LeaseAsk(in.flag(), List.of(), 0, false);
+              ? new LeaseAsk(in.flag(), in.list(RunId::read), in.varLong(), in.flag(), in.flag())
+              : new LeaseAsk(in.flag(), List.of(), 0, false, false);
       case 122 ->
           new Grant(
               in.flag() ? Position.read(in) : null,

@@ -144,9 +144,11 @@ public sealed interface Message {
    * @param urgent the last one has run out, or is short
    * @param panel whom the sender asks for short leases, from format 6 on; or empty
    * @param shortMillis the length that it wants, if the receiver is one of those; or 0
-   * @param queued as in {@link Vouching}, from format 6 on
+   * @param waitsForWan it shows all that has reached another site, and the rest is on its way
+   * @param queued as in {@link Vouching}: that wait has become a standstill
    */
-  record LeaseAsk(boolean urgent, List<RunId> panel, long shortMillis, boolean queued)
+  record LeaseAsk(
+      boolean urgent, List<RunId> panel, long shortMillis, boolean waitsForWan, boolean queued)
       implements LeaseMessage {
     @Override
     public boolean canWait() {

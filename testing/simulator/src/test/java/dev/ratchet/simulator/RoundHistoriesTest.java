@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.Story.Setting;
+import dev.ratchet.simulator.world.Conditions;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.SimEdit;
@@ -13,6 +14,7 @@ import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +113,35 @@ class RoundHistoriesTest {
         }
       }
     }
+  }
+
+  /** Across so short a way, a server is named a laggard before its wait counts as a standstill. */
+  @Test
+  void aCutOfAQuickWanUnderLoadHoldsUpNoReadThatItsWritesHaveNotTouched() {
+    Story story = Story.inSites(10, 2);
+    story.cluster.world.wires.lengthenWan(MILLISECOND - Conditions.CALM.wanDelay());
+    List<Machine> site = story.cluster.site("site0");
+    Random writers = new Random(1);
+    for (int cut = 0; cut < 5; cut++) {
+      story.seconds(4);
+      List<SimRequest> reads = new ArrayList<>();
+      for (int step = 0; step < 800; step++) {
+        if (step == 240) {
+          story.cluster.isolate(site);
+        }
+        if (step < 260) {
+          Machine writer = site.get(writers.nextInt(site.size()));
+          story.cluster.send(writer, new SimSession(), SimEdit.Kind.MODIFY, 0);
+        }
+        if (step % 40 == 0) {
+          site.forEach(server -> reads.add(story.cluster.send(server, new SimSession(), null, 0)));
+        }
+        story.seconds(0.00025);
+      }
+      assertThat(reads).allMatch(SimRequest::succeeded);
+      story.cluster.world.wires.heal();
+    }
+    story.settle();
   }
 
   private static void cutUnderLoad(Story story, int cutAt, boolean saves) {
