@@ -2,7 +2,6 @@ package dev.ratchet.simulator;
 
 import static dev.ratchet.simulator.world.SimEdit.Kind.CONDITIONAL;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.simulator.check.OperatorsPrevail;
@@ -135,9 +134,8 @@ class ReopenHistoriesTest {
     story.until(() -> story.shows("A", write) && story.shows("D", write));
   }
 
-  /** An open bug: see journal/bugs/an-open-intent-counts-as-given-up.md. */
   @Test
-  void anIntentOnMondaysDisksStillCountsAsGivenUp() {
+  void anIntentOnMondaysDisksIsMadeAndNothingElse() {
     story = Story.of(3);
     story.save("A", new SimSession(), CONDITIONAL);
     SimRequest write = story.send("A", CONDITIONAL);
@@ -149,10 +147,8 @@ class ReopenHistoriesTest {
 
     story.seconds(10);
 
-    assertThatThrownBy(
-            () -> OperatorsPrevail.requireWithout(givenUp, story.cluster.living()),
-            "if the bug is fixed, require that the check passes")
-        .hasMessageContaining("took a change that a reopen had given up");
+    assertThat(story.shows("A", write.fact())).isTrue();
+    OperatorsPrevail.requireWithout(givenUp, story.cluster.living());
   }
 
   private Fact revertToBeforeASecondSite() {
@@ -187,7 +183,7 @@ class ReopenHistoriesTest {
     story.server("A").reopen();
     story.until(() -> story.cluster.living().stream().allMatch(Machine::serving));
     story.settle();
-    givenUp.andNot(story.server("A").held());
+    OperatorsPrevail.spareHeld(givenUp, List.of(story.server("A")), story.cluster.world.facts);
   }
 
   /** The others go on untouched, and take the server back once its disk is empty. */

@@ -25,6 +25,25 @@ public final class OperatorsPrevail implements Observer {
     this.facts = facts;
   }
 
+  /**
+   * Takes out of {@code givenUp} what the reopened disks hold. That includes the change of each of
+   * their intents, which the next owner must make.
+   */
+  public static void spareHeld(BitSet givenUp, Collection<Machine> reopened, Facts facts) {
+    for (Machine machine : reopened) {
+      givenUp.andNot(machine.held());
+      machine.held().stream()
+          .mapToObj(index -> facts.get(index).change())
+          .filter(change -> change.control())
+          .forEach(record -> {
+            if (Control.decode(record.payload()) instanceof Control.Intent intent
+                && facts.firstNamedLike(intent.change()) instanceof Fact made) {
+              givenUp.clear(made.index());
+            }
+          });
+    }
+  }
+
   /** For an episode in which only disks that went back still have the changes of a lost history. */
   public static void requireWithout(BitSet givenUp, Collection<Machine> reopened) {
     for (Machine machine : reopened) {

@@ -72,7 +72,7 @@ final class OldImages {
     requireClosedAWhile(cluster.living());
     cluster.settle();
 
-    cluster.living().forEach(machine -> givenUp.andNot(machine.held()));
+    OperatorsPrevail.spareHeld(givenUp, cluster.living(), cluster.world.facts);
     Map<Machine, UUID> untouched = new LinkedHashMap<>();
     cluster.living().forEach(machine -> untouched.put(machine, invocationId(machine)));
     untouched.remove(target);
