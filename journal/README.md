@@ -67,6 +67,8 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Running beside one release](one-release-back.md)
 - [Holders that lag](holders-that-lag.md)
 - [Disks from before a `reopen`](reopened-histories.md)
+- [A panel grants short leases](a-panel-grants-short-leases.md)
+- [Writes during a heal](writes-during-a-heal.md)
 
 ## Rejoining and catching up
 
@@ -96,6 +98,9 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [The first measured heals and clones](first-heals-by-layers.md)
 - [The seconds just after a mount](just-after-a-mount.md). It replaces the explanation by an emptied cache in the entry above.
 - [A rejoin at the link's speed](rejoin-at-the-links-speed.md)
+- [Filling the link, whatever its delay](filling-the-link.md)
+- [What a mount's survey costs](cost-of-a-survey.md)
+- [The aftermath of a large mount](aftermath-of-a-mount.md). It replaces the pace of upkeep in [just-after-a-mount](just-after-a-mount.md) and [first-heals-by-layers](first-heals-by-layers.md).
 
 ## Writes
 
@@ -126,6 +131,9 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Remembering the numbers of deleted entries](numbers-of-deleted-entries.md)
 - [One route for writes](one-route-for-writes.md)
 - [One order of writes](one-order-of-writes.md)
+- [A write's way through a large site](a-writes-way.md)
+- [Spending less on each change and request](spending-less-on-a-change.md)
+- [Which collector a server runs](which-collector.md)
 
 ## The store and conflicts
 
@@ -230,6 +238,8 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Keys follow their password, and codes their token](keys-and-codes-follow-their-source.md)
 - [Revocation lists, authorities and keytabs](certificates-and-keytabs.md)
 - [One count of guesses, with the read-only servers](guesses-at-read-only-servers.md)
+- [Commands that act as a person](commands-as-people.md)
+- [The audit of reads](audited-reads.md)
 
 ## Operating and migrating
 
@@ -266,6 +276,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What proves that `follow` is in step](proof-of-being-in-step.md)
 - [Undo by one rule](undo-by-one-rule.md)
 - [What the help desk's page may claim, and to whom](what-the-desks-page-may-claim.md)
+- [The archive](archive.md)
 
 ## Testing and measuring
 
@@ -296,6 +307,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What the servers add to a sign-in in the fleet](the-fleets-tail.md)
 - [What a turn of the core costs, and so a seed](cost-of-a-turn.md)
 - [What the checks excuse](what-the-checks-excuse.md)
+- [Where the time goes](where-the-time-goes.md): a site of 23, against its limits
 - [The final check of 0.6.0](final-check-of-0.6.0.md)
 - [The final check of 0.7.0](final-check-of-0.7.0.md)
 - [What the fixes of 0.7.0 cost in speed](cost-of-the-fixes-of-0.7.0.md)
