@@ -146,8 +146,10 @@ class PersonsTest {
 
       as(cluster, "operator", "s1", "status").ok();
       cluster.lab().snapshot("s1", "before");
-      String disable = "dn: %s\nchangetype: modify\nadd: nsAccountLock\nnsAccountLock: TRUE\n";
-      Cluster.onceTaken(() -> cluster.modify("s0", disable.formatted(dn("operator")))).ok();
+      String disable =
+          "dn: %s\nchangetype: modify\nadd: nsAccountLock\nnsAccountLock: TRUE\n"
+              .formatted(dn("operator"));
+      Cluster.onceTaken(() -> cluster.modify("s0", disable)).ok();
       cluster.lab("partition", "s1", "s0,s2").ok();
       cluster.lab().revert("s1", "before", false);
       eventually(() -> as(cluster, "operator", "s1", "status").failsWith("its entries may be old"));
