@@ -13,11 +13,16 @@ public final class IdleCores {
   // The columns of proc_stat(5).
   private static final int IDLE = 4;
   private static final int WAITING_FOR_DISK = 5;
+  private static final int STOLEN = 8;
+
+  /** Mean cores: left idle, used by this process, and withheld by the hypervisor. */
+  public record Reading(double idle, double own, double stolen) {}
 
   private final BigInteger allowed;
   private long nanos;
   private long idleTicks;
   private long ownTicks;
+  private long stolenTicks;
 
   public IdleCores() throws IOException {
     String status = Files.readString(Path.of("/proc/self/status"));
@@ -27,32 +32,37 @@ public final class IdleCores {
     var _ = sinceLastCall();
   }
 
-  /** A container's quota can be used up while the machine's cores idle, so both count. */
   public double sinceLastCall() throws IOException {
-    long nowNanos = System.nanoTime();
-    long nowIdle = idleTicks();
-    long nowOwn = LinuxScheduler.state("/proc/self").ticks();
-    double ticks = (nowNanos - nanos) / NANOS_A_TICK;
-    double cores =
-        Math.min(
-            (nowIdle - idleTicks) / ticks,
-            Runtime.getRuntime().availableProcessors() - (nowOwn - ownTicks) / ticks);
-    nanos = nowNanos;
-    idleTicks = nowIdle;
-    ownTicks = nowOwn;
-    return cores;
+    return read().idle;
   }
 
-  private long idleTicks() throws IOException {
-    long ticks = 0;
+  /** A container's quota can be used up while the machine's cores idle, so both count. */
+  public Reading read() throws IOException {
+    long nowNanos = System.nanoTime();
+    long nowIdle = 0;
+    long nowStolen = 0;
     for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
       if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
         String[] fields = line.split(" ", -1);
         if (allowed.testBit(Integer.parseInt(fields[0].substring("cpu".length())))) {
-          ticks += Long.parseLong(fields[IDLE]) + Long.parseLong(fields[WAITING_FOR_DISK]);
+          nowIdle += Long.parseLong(fields[IDLE]) + Long.parseLong(fields[WAITING_FOR_DISK]);
+          nowStolen += Long.parseLong(fields[STOLEN]);
         }
       }
     }
-    return ticks;
+    long nowOwn = LinuxScheduler.state("/proc/self").ticks();
+    double ticks = (nowNanos - nanos) / NANOS_A_TICK;
+    double own = (nowOwn - ownTicks) / ticks;
+    Reading reading =
+        new Reading(
+            Math.min(
+                (nowIdle - idleTicks) / ticks, Runtime.getRuntime().availableProcessors() - own),
+            own,
+            (nowStolen - stolenTicks) / ticks);
+    nanos = nowNanos;
+    idleTicks = nowIdle;
+    ownTicks = nowOwn;
+    stolenTicks = nowStolen;
+    return reading;
   }
 }

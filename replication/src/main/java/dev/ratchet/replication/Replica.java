@@ -9,6 +9,7 @@ import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.catchup.CatchUpPlanner;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.join.Gate;
+import dev.ratchet.replication.join.Newcomer;
 import dev.ratchet.replication.join.Naming;
 import dev.ratchet.replication.join.OperatorOrders;
 import dev.ratchet.replication.join.PauseCheck;
@@ -550,6 +551,10 @@ public final class Replica {
       peers.fitness().needed();
     }
     return peers.fitness().lags();
+  }
+
+  public Newcomer newcomer() {
+    return Newcomer.of(self, ledger, peers, planner.fetchesFiles());
   }
 
   /** Whether the site has named this server late. On any thread. */

@@ -117,6 +117,7 @@ final class Run implements Host {
         server.checkLdap();
         long dueMillis = running.flush();
         if (ending.get() == null) {
+          server.yielding.afterTurn(this, running);
           gatherDuringPortion(dueMillis - uptimeMillis());
           events.deliver(running, dueMillis - uptimeMillis());
         }

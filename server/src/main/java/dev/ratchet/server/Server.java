@@ -52,6 +52,7 @@ public final class Server implements ServerProcess {
   private final WarmUp warmUp;
   private final CompletableFuture<Long> diskEnd = new CompletableFuture<>();
   private final CompletableFuture<Void> served = new CompletableFuture<>();
+  final Yielding yielding = new Yielding(this);
   volatile @Nullable Function<ServingParts, FollowerService> followerServices;
   volatile BooleanSupplier takesMoreClients = () -> false;
 
@@ -353,6 +354,10 @@ public final class Server implements ServerProcess {
 
   void dropClients() {
     ldap.outcome().ifPresent(LdapServer::dropClients);
+  }
+
+  boolean isLarge() {
+    return directory().filter(it -> it.published().entries() >= warmUp.terms.leastEntries()).isPresent();
   }
 
   WarmUp warmUp() {

@@ -3,6 +3,7 @@ package dev.ratchet.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.ratchet.model.Format;
+import dev.ratchet.platform.Chores;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.ReplicaStatus;
@@ -41,7 +42,7 @@ final class WarmPort {
   boolean waits() {
     if (!begun) {
       begun = true;
-      if (run.directory().published().entries() >= warmUp.terms.leastEntries() && isWorthIt()) {
+      if (server.isLarge() && isWorthIt()) {
         waits = true;
         Thread.ofPlatform().name("warm-port").daemon().start(this::await);
       }
@@ -50,7 +51,7 @@ final class WarmPort {
   }
 
   private boolean isWorthIt() {
-    return warmUp.isUnderWay() && server.uptimeMillis() < warmUp.terms.latestPortMillis();
+    return warmUp.isUnderWay() && !Chores.arePutOff() && server.uptimeMillis() < warmUp.terms.latestPortMillis();
   }
 
   private void await() {

@@ -2,6 +2,7 @@ package dev.ratchet.directory.upkeep;
 
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.published.PublishedState;
+import dev.ratchet.platform.Chores;
 import dev.ratchet.platform.Periodic;
 import dev.ratchet.store.LevelShape;
 import dev.ratchet.store.StoreClosedException;
@@ -60,7 +61,7 @@ public final class Upkeep implements AutoCloseable {
   private long usnAtReview;
   private boolean lull;
   private long usnAtStrip;
-  private long warmedAtEmptying;
+  private long warmedAtEmptying = -1;
 
   public Upkeep(PublishedState published, LayerExchange exchange, StoreSettings settings) {
     this.published = published;
@@ -93,22 +94,25 @@ public final class Upkeep implements AutoCloseable {
       repeat("store-strip", STRIP_INTERVAL, this::stripIfChanged);
 
       repeat("store-new-index", TICK, () -> builder.build(new Pace(1)));
-      warmedAtEmptying = published.store().timesEmptied();
-      CacheWarmer.start(published, cacheBytes);
+      warmIfEmptied();
       repeat("store-caches", TICK, this::keepCachesUp);
     }
   }
 
   private void keepCachesUp() {
     published.memberLists().keepUp();
-    if (published.store().timesEmptied() > warmedAtEmptying) {
+    warmIfEmptied();
+  }
+
+  private void warmIfEmptied() {
+    if (published.store().timesEmptied() > warmedAtEmptying && !Chores.arePutOff()) {
       warmedAtEmptying = published.store().timesEmptied();
       CacheWarmer.start(published, cacheBytes);
     }
   }
 
   private void mergeIfDue(LongPredicate wantedBytes, Runnable rest) {
-    if (serving.get() || published.layers().depth() > MAX_LAYERS_IN_CATCH_UP) {
+    if ((serving.get() && !Chores.arePutOff()) || published.layers().depth() > MAX_LAYERS_IN_CATCH_UP) {
       Pace pace = new Pace(0);
       pace.rest(0, FoldingPace.leastNanos(layers.merge(wantedBytes, rest)));
     }
@@ -159,6 +163,9 @@ public final class Upkeep implements AutoCloseable {
   }
 
   private void foldIfDue() {
+    if (Chores.arePutOff()) {
+      return;
+    }
     layers.shortenRecords();
     if (System.nanoTime() - nextReviewNanos >= 0) {
       lull = published.appliedUsn() - usnAtReview <= LULL_CHANGES;

@@ -362,6 +362,10 @@ public final class Peer {
     return local ? self.now() < trailsUntil : lags();
   }
 
+  public boolean losesTime() {
+    return lostPercent() > TurnPace.HARMLESS_PERCENT;
+  }
+
   int lostPercent() {
     return stalls.percent();
   }
