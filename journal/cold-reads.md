@@ -49,7 +49,7 @@ Disk reads of one server with 10M entries (2.8 GB of files), 2 GB of memory and 
 | The same, and 9,743 popular entries | 1,959 | 15,815 |
 
 The popular entries are the smallest gain, a fifth of the first seconds' reads, and they need a gate of some seconds. The other server
-had been asked for only 15 s, so its list was short.
+had been asked for only 15 s, so its list was short. They were [later removed](a-warm-port.md#which-warmers-earn-their-keep).
 
 The same restart on an idle 32-core machine, with 4 cores for each server, 5,000 reads and 5 writes a second, and the disk held to
 250 MB/s. The three variants ran side by side, once. No sign-in failed and no answer was wrong in any.

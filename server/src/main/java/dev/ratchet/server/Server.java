@@ -357,7 +357,9 @@ public final class Server implements ServerProcess {
   }
 
   boolean isLarge() {
-    return directory().filter(it -> it.published().entries() >= warmUp.terms.leastEntries()).isPresent();
+    return directory()
+        .filter(it -> it.published().entries() >= warmUp.terms.leastEntries())
+        .isPresent();
   }
 
   WarmUp warmUp() {

@@ -51,7 +51,9 @@ final class WarmPort {
   }
 
   private boolean isWorthIt() {
-    return warmUp.isUnderWay() && !Chores.arePutOff() && server.uptimeMillis() < warmUp.terms.latestPortMillis();
+    return warmUp.isUnderWay()
+        && !Chores.arePutOff()
+        && server.uptimeMillis() < warmUp.terms.latestPortMillis();
   }
 
   private void await() {

@@ -41,7 +41,8 @@ final class Yielding {
     long now = server.uptimeMillis();
     if (now >= nextReviewAt) {
       nextReviewAt = now + REVIEW_MILLIS;
-      over = now > LATEST_MILLIS || (run.serving() && server.ldapMetrics().acceptedConnections() > 0);
+      over =
+          now > LATEST_MILLIS || (run.serving() && server.ldapMetrics().acceptedConnections() > 0);
       if (!over && server.isLarge()) {
         review(replica);
       }

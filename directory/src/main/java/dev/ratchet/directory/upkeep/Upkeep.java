@@ -112,7 +112,8 @@ public final class Upkeep implements AutoCloseable {
   }
 
   private void mergeIfDue(LongPredicate wantedBytes, Runnable rest) {
-    if ((serving.get() && !Chores.arePutOff()) || published.layers().depth() > MAX_LAYERS_IN_CATCH_UP) {
+    if ((serving.get() && !Chores.arePutOff())
+        || published.layers().depth() > MAX_LAYERS_IN_CATCH_UP) {
       Pace pace = new Pace(0);
       pace.rest(0, FoldingPace.leastNanos(layers.merge(wantedBytes, rest)));
     }
