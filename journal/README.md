@@ -99,6 +99,8 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [The seconds just after a mount](just-after-a-mount.md). It replaces the explanation by an emptied cache in the entry above.
 - [A rejoin at the link's speed](rejoin-at-the-links-speed.md)
 - [Filling the link, whatever its delay](filling-the-link.md)
+- [A port that opens warm](a-warm-port.md). It replaces the timing in [warm-up](warm-up.md), and the popular entries in [cold-reads](cold-reads.md).
+- [Clones that give way](clones-give-way.md)
 - [What a mount's survey costs](cost-of-a-survey.md)
 - [The aftermath of a large mount](aftermath-of-a-mount.md). It replaces the pace of upkeep in [just-after-a-mount](just-after-a-mount.md) and [first-heals-by-layers](first-heals-by-layers.md).
 
