@@ -105,6 +105,19 @@ Two rounds were kept, since an overload must not get worse. The last column fell
 `bench read-back --in-flight` ran on six servers through a rolling upgrade from 0.7.0 and afterwards, with 246 pauses of 10 to 300 ms, a quarter of them of two servers. None of 155,556 answers was stale.
 In the 50 s after the upgrade, 23 requests failed, against 5 without a panel in one like run. Their result codes were not recorded.
 
+**The fit was later tried on real servers.** Seven shared three cores of a busy host, with only the quick compiler, and the builds took turns. Cells are each run, in ms. No request failed and no answer was wrong. Each run of today's code logged two lists of members, and the others one to four.
+The first row of each load is the code from before the panel and the flat tree. It alone had start-up caches.
+
+| Writes a second | | Sign-in p99 | Write p50 | Write p99 |
+|---|---|---|---|---|
+| 160 | Before | 140, 58, 131 | 52, 34, 53 | 218, 126, 181 |
+| | Today, with the panel switched off | 183, 193, 112 | 53, 42, 39 | 246, 246, 158 |
+| | Today | 193, 144, 80 | 54, 49, 38 | 281, 217, 121 |
+| 200 | Before | 250, 533, 453 | 47, 107, 72 | 391, 1,253, 512 |
+| | Today | 586, 688, 549 | 76, 77, 65 | 877, 1,352, 590 |
+
+The medians are alike, and switching the panel off gains nothing at the lower load. But today's write p99 was the higher one in five of six pairs. Runs of one build differ by as much, and the cause has not been traced.
+
 ## What stands in the way
 
 - The target for the fleet is the WAN's round trip and 15 ms at the median, and it is missed. A round of 20 ms includes the mates' own syncs, witnesses and waits for the WAN. With nearly no lease, the simulator's p99 was still 37 ms.
