@@ -331,13 +331,29 @@ def marked_too_soon(record: Record) -> None:
     _marked_after_a_cut(record, 4)
 
 
-@caught_by(alone.only_when_alone)
-def marked_long_after_the_heal(record: Record) -> None:
+def _marked_after_a_heal(record: Record, seconds: float, backlog: int) -> None:
+    """The cut began 100 s before the mark."""
     _marked_after_a_cut(record, 100)
-    at = record.ops[-1].start - 50
+    at = record.ops[-1].start - seconds
+    tide = Op("tide", "", "", at - 2, at - 1, 0, "tide", seen={"changes": backlog})
+    record.ops.insert(-1, tide)
     record.events.append(Event("network", "", at, at, "[]"))
     record.events.append(Event("barrier", "", at + 1, at + 2))
     record.events.sort(key=lambda event: event.start)
+
+
+@caught_by(alone.only_when_alone)
+def marked_behind_a_short_backlog(record: Record) -> None:
+    _marked_after_a_heal(record, 10, alone.LONG_BACKLOG - 1)
+
+
+@caught_by(alone.only_when_alone)
+def marked_for_longer_than_the_cut(record: Record) -> None:
+    _marked_after_a_heal(record, 55, alone.LONG_BACKLOG + 1)
+
+
+def marked_behind_a_long_backlog(record: Record) -> None:
+    _marked_after_a_heal(record, 45, alone.LONG_BACKLOG + 1)
 
 
 @caught_by(alone.marked_in_a_cut)
@@ -501,4 +517,6 @@ def unnoticed(record: Record) -> list[str]:
             missed.append(f"{check.__name__} ({forge.__name__})")
     if saved.deleted_stays_deleted(forged(back_by_an_undelete)).findings:
         missed.append("deleted_stays_deleted takes an undelete for a fault")
+    if alone.only_when_alone(forged(marked_behind_a_long_backlog)).findings:
+        missed.append("only_when_alone takes a long backlog for a fault")
     return missed

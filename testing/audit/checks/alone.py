@@ -15,6 +15,9 @@ from record import Record
 ALONE_AFTER = 5.0
 # What servers get to notice that a line is back, and to dial again.
 REDIAL = 2.0
+# Behind more changes than this, a site goes on saving alone after a heal.
+LONG_BACKLOG = 2500
+READS = {"get", "members", "find", "search", "walk"}
 
 Span = tuple[float, float]
 
@@ -92,11 +95,30 @@ def _first_crossings(history: History) -> list[tuple[str, float]]:
     return crossings
 
 
+def _may_have_long_backlog(history: History, server: str, cut: Span) -> bool:
+    """A server that restarted has no confirmation to count from, and assumes so."""
+    record, (start, end) = history.record, cut
+    if any(
+        event.server == server and start - ALONE_AFTER < event.end and event.start < end
+        for event in record.events_of("away", "lost", "undetected")
+    ):
+        return True
+    sites = {e.server: e.detail for e in record.events_of("site")}
+    changes = 0
+    for op in (op for op in record.ops if op.start < end):
+        if op.kind == "tide" and start < history.next_barrier(op.end):
+            changes += op.seen["changes"]
+        elif start < op.end and sites.get(op.server) == sites[server]:
+            changes += op.kind not in READS
+    return changes > LONG_BACKLOG
+
+
 def only_when_alone(history: History) -> Verdict:
     """Load, delay, backlog and a short pause waive nothing.
 
     A site that the journal has outrun takes no changes until it has swept. So marks may
     go on after a heal, until a client has read in another site what was saved alone.
+    Behind a long backlog they may then go on for as long again.
     """
     sites = {e.server: e.detail for e in history.record.events_of("site")}
     verdict, network = Verdict(), Network(history.record)
@@ -104,7 +126,7 @@ def only_when_alone(history: History) -> Verdict:
 
     @cache
     def allowed(server: str) -> list[Span]:
-        spans = []
+        spans: list[Span] = []
         for start, end in network.lonely_spans(server):
             if start + ALONE_AFTER <= end:
                 seen = [
@@ -113,7 +135,13 @@ def only_when_alone(history: History) -> Verdict:
                     if s == sites[server] and t > start + ALONE_AFTER
                 ]
                 linked = max(end, min([*seen, history.next_barrier(end)]))
-                spans.append((start + ALONE_AFTER, linked + REDIAL))
+                began, until = start + ALONE_AFTER, linked + REDIAL
+                if spans and began <= spans[-1][1]:
+                    began, _ = spans[-1]  # It may never have stopped.
+                cut = (began - ALONE_AFTER, until)
+                if _may_have_long_backlog(history, server, cut):
+                    until += until - began
+                spans.append((began, until))
         return spans
 
     for op in (op for op in history.record.ops if op.alone):
