@@ -129,7 +129,7 @@ public final class SavedInTwoSites implements Observer {
     // A server counts whole milliseconds.
     long silence = SILENCE - MILLISECOND;
     return !machine.refusesWhenCutOff()
-        && (troubles.hasLongBacklog(machine.site())
+        && (troubles.hasLongBacklog(machine)
             || (troubles.duration(machine.site()) >= silence
                 && machine.now() - confirmedAt.getOrDefault(replica, 0L) >= silence));
   }

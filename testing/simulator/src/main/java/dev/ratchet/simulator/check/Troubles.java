@@ -53,6 +53,9 @@ final class Troubles {
   /** The sites that gathered a long backlog in a cut, and when their changes last queued. */
   private final Map<String, Long> queuedAt = new HashMap<>();
 
+  /** Since when each site may have saved alone without a break. */
+  private final Map<String, Long> aloneSince = new HashMap<>();
+
   private long faultlessAt;
   private long beganAt;
   private long lastAt;
@@ -94,11 +97,24 @@ final class Troubles {
       }
     });
     queuedAt.values().removeIf(at -> now - at > CATCHING_ON);
+    for (String site : longest.keySet()) {
+      if (duration(site) >= SavedInTwoSites.SILENCE || queuedAt.containsKey(site)) {
+        aloneSince.putIfAbsent(site, now - LOOK);
+      } else {
+        aloneSince.remove(site);
+      }
+    }
   }
 
-  /** Whether the site's changes have queued ever since a cut in which it gathered many. */
-  boolean hasLongBacklog(String site) {
-    return queuedAt.containsKey(site);
+  /**
+   * Whether the site's changes have queued ever since a cut in which it gathered many, and for no
+   * longer than this server can have been alone. One that is frozen learns of a heal as it thaws.
+   */
+  boolean hasLongBacklog(Machine machine) {
+    long now = world.scheduler.now();
+    long linkedAt = Math.max(lastAt, machine.thawedAt()) + RECOVERY;
+    return queuedAt.containsKey(machine.site())
+        && now - linkedAt <= linkedAt - aloneSince.getOrDefault(machine.site(), now);
   }
 
   private void noteSilence() {
