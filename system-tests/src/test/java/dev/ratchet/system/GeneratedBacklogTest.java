@@ -3,6 +3,10 @@ package dev.ratchet.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DiskLimits;
 import dev.ratchet.disk.FileDisk;
@@ -15,6 +19,7 @@ import dev.ratchet.state.change.PlainOp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
@@ -40,12 +45,13 @@ class GeneratedBacklogTest {
   }
 
   @Test
-  void itsChangesAreSpelledAsThoseOfARealLoad(@TempDir Path folder) throws IOException {
+  void itsChangesAreSpelledAsThoseOfARealLoad(@TempDir Path folder) throws IOException, LDAPException {
     Path ldif = folder.resolve("hospital.ldif");
     Programs.ratchet("bench", "generate", "--entries", 5000, "--out", ldif).ok();
     try (Cluster cluster = Cluster.up("--servers", 2, "--ldif", ldif)) {
       String load = "bench shift --entries 5000 --writes 400 --reads 1 --seconds 2 --warm-up 1";
       cluster.ratchet((Object[]) load.split(" ")).ok();
+      resetTwiceInOneSecond(cluster);
       cluster.lab().stop(List.of("s0"));
       Path data = cluster.lab().server("s0").data();
       List<String> real = shapesIn(data);
@@ -59,6 +65,21 @@ class GeneratedBacklogTest {
       assertThat(real).containsAll(generated);
       // The rest are such as the first add of all, or a member's return to a group.
       assertThat(real).filteredOn(generated::contains).hasSizeGreaterThan(real.size() * 9 / 10);
+    }
+  }
+
+  /** The second leaves pwdChangedTime as it was. A short load does that only by chance. */
+  private static void resetTwiceInOneSecond(Cluster cluster) throws IOException, LDAPException {
+    try (LDAPConnection client = cluster.connect("s0")) {
+      String dn = cluster.values("s0", "(objectClass=inetOrgPerson)", "dn").getFirst();
+      Set<String> times = new HashSet<>();
+      do {
+        String password = "reset-" + times.size();
+        client.modify(
+            dn,
+            new Modification(ModificationType.REPLACE, "userPassword", password),
+            new Modification(ModificationType.REPLACE, "description", password));
+      } while (times.add(client.getEntry(dn, "+").getAttributeValue("pwdChangedTime")));
     }
   }
 
