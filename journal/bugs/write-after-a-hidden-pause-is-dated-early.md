@@ -19,6 +19,10 @@ Each confirmation now carries its sender's time, in 6 bytes. On a leap of over 2
 Its own clock is 5 s ahead of what it is told. That is also what it sees when its own clock is wrong, and then it must take its peer's time.
 Its journal's last date plus its uptime would prove the pause in those two seeds. But that date may come from a run that had a fast clock and no cluster time, and it proves nothing about the time while the server was off.
 
+Seed 7601102 of commit bf57c0ce is the same, in a server that had run for 7 s. It had last asked for the time before it knew the voters, 15 ms after the cluster was founded, so its time came from its site's clocks alone.
+Within a second one peer died and the other was cut off, and that one then missed a pause of 2 s. After the heal only it held a measured time, and such a time replaces one that no voters stand behind.
+Measuring again when the voters change might close this one shape. We have not tried it, since a server that joins a running cluster gets a measured time from its first peer.
+
 The checker used to excuse every write of a paused server until the cluster had settled. It now does so only if a peer that synced the write was behind or lacked the time.
 For a while it excused such a write on any server, so that both seeds passed. A second model took that back: the guarantees excuse no early date after a pause, and the old checker did not excuse the server that starts. Both seeds stay open.
 

@@ -45,7 +45,8 @@ class GeneratedBacklogTest {
   }
 
   @Test
-  void itsChangesAreSpelledAsThoseOfARealLoad(@TempDir Path folder) throws IOException, LDAPException {
+  void itsChangesAreSpelledAsThoseOfARealLoad(@TempDir Path folder)
+      throws IOException, LDAPException {
     Path ldif = folder.resolve("hospital.ldif");
     Programs.ratchet("bench", "generate", "--entries", 5000, "--out", ldif).ok();
     try (Cluster cluster = Cluster.up("--servers", 2, "--ldif", ldif)) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,6 +94,27 @@ class SickRolesTest {
     busy.load(8 * SECOND);
 
     assertThat(timeConditionalWrites(client)).as("expected to be slow").isGreaterThan(2 * usual);
+  }
+
+  /**
+   * An open bug: journal/bugs/lossy-server-drops-its-healthy-mate.md. It is a race that about one
+   * seed in twelve loses, so the search stops at the first.
+   */
+  @Test
+  void aLossyServerOfTwoCanStillDropItsHealthyMate() {
+    assertThat(LongStream.range(9, 109).anyMatch(this::lossyServerDropsItsMate))
+        .as("expected to happen")
+        .isTrue();
+  }
+
+  private boolean lossyServerDropsItsMate(long seed) {
+    found(4, 2, 500, seed);
+    Machine lossy = cluster.living().getFirst();
+    writeConditionally(lossy, 5);
+    afflict(lossy, "lossy");
+    busy.load(5 * SECOND);
+    Machine mate = busy.site(lossy.site()).getLast();
+    return !Objects.requireNonNull(mate.replica()).siteStatus().members().contains(mate.address());
   }
 
   @ParameterizedTest
@@ -192,7 +214,11 @@ class SickRolesTest {
   }
 
   private void found(int servers, int sites, int writesPerSecond) {
-    busy = new BusyCluster(new BusyCluster.Shape(servers, sites, 40, writesPerSecond, 1), 0);
+    found(servers, sites, writesPerSecond, 1);
+  }
+
+  private void found(int servers, int sites, int writesPerSecond, long seed) {
+    busy = new BusyCluster(new BusyCluster.Shape(servers, sites, 40, writesPerSecond, seed), 0);
     cluster = busy.cluster;
   }
 
