@@ -66,3 +66,7 @@ The servers go through each slice together, so the slowest sets the pace. On a q
 | A sick server's clients could not be told from the others. | Recordings had no server. | Sign-ins and writes are also timed by the server that they began on. |
 
 Our guess had been that `check` was short of processor time, and needed a faster parser. Its machine was more than a quarter idle.
+
+## The second question
+
+Written before the second trial. Do the changes to leases, a write's way, the link and the mount give on separate machines what they gave on one?
