@@ -70,3 +70,89 @@ Our guess had been that `check` was short of processor time, and needed a faster
 ## The second question
 
 Written before the second trial. Do the changes to leases, a write's way, the link and the mount give on separate machines what they gave on one?
+
+## Second table: after the work on speed
+
+Commit 3b82a4a7, on other machines, whose hosts stole less: 2 to 4% at the median, and 23 to 68% at the worst. It cost COST_B core-hours.
+The near site had 8 cores a server, and at rest it took all of the other 2,785 writes. The far site applied the backlog meanwhile, behind a cut.
+
+### At rest, and beside a sick server
+
+Two copies of the cluster shared the machines and their table files, and ran in turn, since bf57c0ce cannot read the newer layers. Each run measured 45 s, after a restart and 45 s of load.
+The alternating runs had 55c994bd, which has the panel and the flat tree. The last figure of each new row is 3b82a4a7's. *Quiet* leaves out the servers and clients whose hosts stole 15% or more, and left 17 to 22 servers.
+
+| ms | bf57c0ce | New | Target, from the same runs' bare round trips |
+|---|---|---|---|
+| Write p50 | 45, 43, 41 | 39, 42, 39; 40 | 21: **missed** |
+| Write p99, quiet | 115, 117, 144 | 91, 92, 87; 88 | 63, 76, 113; 93: **missed** twice |
+| Write p99, all | 184, 408, 156 | 163, 363, 1,589; 651 | The same: **missed** |
+| Failed writes | 0, 0, 0 | 0, 0, 79; 9 | All on noisy hosts |
+| Sign-in p99, quiet | 30, 34, 63 | 29, 35, 32; 30 | 37, 50, 87; 67 |
+| Sign-in p99, all | 72, 171, 69 | 71, 163, 43; 221 | The same: **missed** three times |
+| Bare round trip p50 | 1.7, 1.5, 1.4 | 1.6, 1.6, 1.4; 2.0 | |
+| Bare round trip p99 | 17, 14, 8 | 11, 15, 27; 21 | |
+| A quiet server's write waits for the round | 20, 19, 21 | 17, 18, 16; 16 | |
+| For the second site | 15, 12, 13 | 8, 8, 8; 8 | |
+| For its witness | 4, 4, 4 | 7, 6, 7; 6 | |
+| The median server's cores | 1.22, 1.31, 1.32 | 1.43, 1.36, 1.48; 1.37 | 0.8: **missed** |
+
+The stages count only requests of 20 ms or more. The limit of a write is 9 to 10 ms, counted as above, so it still takes four times that.
+**The machines mostly wait.** They computed for 24 to 28% of their time, spent 20 to 22% in the kernel and 1% on the disk, and were idle for 42 to 47%.
+The new tree and the panel took 8 ms out of the round and the WAN's trip, and the witness gave 3 back. The root now sends 10,000 packets a second, where the busiest server sent 7,000.
+**No gain in cores shows at this size.** Reads that miss the cache, LDAP and the replica take 0.2 each, and links and applying 0.15 each.
+
+In one more run of each build, three of the site's oldest servers were in turn paused for 10 s, starved for 10 s, and killed.
+
+| ms | bf57c0ce | 3b82a4a7 |
+|---|---|---|
+| The spared, quiet servers' clients: write p99, and in the worst 5 s | 154 and 241 | 107 and 222, against a target of 73: **missed** |
+| Their sign-in p99, likewise | 42 and 59 | 24 and 33, against 47 |
+| All 20 spared servers: write p99 and sign-in p99 | 541 and 69 | 557 and 117: **missed** |
+| The three struck servers: the same | 2,023 and 375 | 2,015 and 56 |
+| Failed writes on struck and on spared servers | 23 and 5 | 19 and 9 |
+
+### Catching up
+
+Each case is one run. Its comparison is the first table, which had other machines.
+
+| | Before | Took | The limit | Target |
+|---|---|---|---|---|
+| A reverted server serves, by its log | 25.0, 24.0, 25.0 s | 25.4, 23.6, 29.6 s | 18.2 s, for 2,270 MB | |
+| It saves a write, from its process's start | Lost | 28.6, 28.2, 34.5 s | The same | 15, or 1.25 times the limit: **missed** |
+| The last of 30 clones does | Not run | 50.3 s | The same | 30: **missed** |
+| The site shows a four-hour backlog | 44.0 s | 51.7 s | 17.6 s, for 2,200 MB | |
+| It also shows what was written meanwhile | 54.6 s | **81.4 s** | 17.7 s | 25: **missed** |
+| Its writes that failed, in the whole load | 2,596 of 170 s | 264 of 100 s | | None: **missed** |
+| Its sign-in p99 in the worst 5 s | 1,393 ms | 1,548 ms | | Twice the 358 at rest: **missed** |
+| A server's cores, two to four minutes later | 2.7 | 2.6 | | |
+AFTERMATH
+
+| Phase | Half, s | 90% | Last | Computing | Kernel | Disk | Stolen | Idle | MB/s in | What it waited for |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Heal: before the bytes | 3.2 | 4.7 | 5.4 | 29% | 27% | 1% | 12% | 31% | 19 | Its place in the chain |
+| Heal: transfer | 32.7 | 34.4 | 48.1 | 40% | 37% | 1% | 10% | 13% | 72 | The server before it |
+| Heal: until it is shown | 51.6 | 51.6 | 51.7 | 24% | 25% | 1% | 9% | 40% | 4 | **One machine** |
+| Heal: the changes made meanwhile | | | 81.4 | | | | | | | A second mount of 9.6 s, and then a replay |
+| Reverts: before the bytes | 1.7 | | 2.0 | 38 to 47% | 19 to 23% | 1% | 1 to 4% | 32 to 35% | 35 to 43 | Its start and its gate |
+| Reverts: transfer | 21.4 | | 25.0 | 50% | 30% | 1% | 3% | 17% | 95 to 115 | The link |
+| Reverts: until a saved write | 28.6 | | 34.5 | 68 to 71% | 18 to 23% | 0% | 3% | 7% | 7 to 10 | Its own cores |
+| Clones: before the bytes | 2.8 | 3.8 | 4.6 | 38% | 27% | 0% | 6% | 29% | 24 | Its start and its gate |
+| Clones: transfer | 23.3 | 28.5 | 34.9 | 42% | 36% | 1% | 6% | 14% | 102 | The link |
+| Clones: until a saved write | 31.3 | 35.6 | 50.3 | 66% | 23% | 0% | 3% | 7% | 10 | Its own cores |
+
+**Why the last were last.** In the heal, one machine's host stole 53% of its time. It had its bytes 14 s after nine in ten had theirs, and the whole site waited for it.
+The two last clones lost 35 and 20% to their hosts. The slowest revert fetched from the site's root.
+
+## What stands in the way
+
+1. **A site mounts together, so one slow machine sets its heal.** Without that machine's 14 s the backlog would have shown after about 38 s (computed). A heal that long then needs a second mount.
+2. **The chain carries 72 MB/s.** Its machines were 13% idle, with 37% in the kernel for passing the bytes on. The WAN is no longer the limit: with no cap on its line, the near site fetched the same layers over 40 ms in 13.9 s.
+3. **A rejoin spends 7 to 10 s after its last bytes,** with its cores 90% busy. The survey, merges and the compiler compete with the changes that came meanwhile. The first write took about 3 s more after `serving`.
+4. **Unmerged layers are 2.2 GB.** No rejoin that fetches them can take 15 s at 1 Gbit/s. These sources had 184 layers, where the first trial's had 86, probably because the backlog was applied on more cores.
+5. **A write's round takes 16 ms on quiet hosts,** which is ten bare round trips. We did not trace it further.
+6. **A machine that loses half of its time stays in service,** and its clients are the slowest 1% of the site.
+
+The trial also found [a site that went on saving alone](bugs/a-site-saves-alone-beside-a-reachable-site.md).
+CHECKS_B
+
+Not measured: 320 servers, Zipf keys, a site's own backlog of 3M changes, ZGC, a server of 8 GB, a storm of connections, and clones on shared cores.

@@ -12,7 +12,7 @@ from trial import phases, requests
 from trial.faults import Fault
 from trial.plan import Plan, Site
 from trial.report import Report
-from trial.usage import RECEIVED
+from trial.usage import RECEIVED, busiest
 
 START = 1_800_000_000
 PLAN = Plan("vm{}", [Site("north", 1, [0], [0])], 0, [], "", None, 0, {})
@@ -73,3 +73,8 @@ class ReportTest(unittest.TestCase):
         last = first | {key("add", bound): 150.0 for bound in ("0.02", "+Inf")}
         writes = requests.counted(first, last)["writes"]
         self.assertAlmostEqual(requests.millis_at(writes, 0.5), 15)
+
+    def test_an_interface_that_overtakes_another_makes_no_leap(self) -> None:
+        before = {"outer": [900, 0, 0], "tunnel": [0, 895, 0]}
+        now = {"outer": [900, 1, 1], "tunnel": [0, 905, 2]}
+        self.assertEqual(busiest(before, now), [0, 10, 2])

@@ -69,9 +69,10 @@ class Usage(threading.Thread):
                 self.note(
                     figure, host, 100 * sum(spent[i] for i in columns) / sum(spent)
                 )
-            before, traffic = traffic, machine_traffic()
-            for (figure, (_, unit)), new, old in zip(TRAFFIC.items(), traffic, before):
-                self.note(figure, host, (new - old) / seconds / unit)
+            earlier, traffic = traffic, machine_traffic()
+            carried = busiest(earlier, traffic)
+            for (figure, (_, unit)), count in zip(TRAFFIC.items(), carried):
+                self.note(figure, host, count / seconds / unit)
             disk = shutil.disk_usage(self.machine.work)
             self.note("disk full, %", host, 100 * disk.used / (disk.used + disk.free))
             for process in ever_started(self.machine):
@@ -147,13 +148,17 @@ def thread_times(pid: int) -> Threads:
     return found
 
 
-def machine_traffic() -> list[int]:
-    """That of the busiest interface, since a tunnel's counts twice."""
-    rows = [
-        line.split(":")[1].split()
-        for line in Path("/proc/net/dev").read_text().splitlines()[2:]
-    ]
-    return max(([int(row[i]) for i, _ in TRAFFIC.values()] for row in rows), key=sum)
+def machine_traffic() -> dict[str, list[int]]:
+    """By interface."""
+    lines = Path("/proc/net/dev").read_text().splitlines()[2:]
+    rows = {name: row.split() for name, row in (line.split(":") for line in lines)}
+    return {name: [int(rows[name][i]) for i, _ in TRAFFIC.values()] for name in rows}
+
+
+def busiest(before: dict[str, list[int]], now: dict[str, list[int]]) -> list[int]:
+    """What one interface carried meanwhile, since a tunnel's traffic counts on two."""
+    both = before.keys() & now.keys()
+    return max(([b - a for a, b in zip(before[n], now[n])] for n in both), key=sum)
 
 
 def machine_ticks() -> list[int]:
