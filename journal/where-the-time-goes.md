@@ -63,6 +63,7 @@ The servers go through each slice together, so the slowest sets the pace. On a q
 | Twenty new machines failed `up`. | The first machine was still in the last `up`, and gave them that step's answer. | A meeting hangs up on a machine that it does not await, which then tries again. |
 | Three reverts were reported as never recovered, and their times were lost. | The probe searches for 100 devices by a substring before it reports, and each search took 20 s. | It spends 10 s on those, and says how many it made. |
 | `check` had taken 19 minutes. | It read as many units at once as its own machine had cores. Each reader only waits for a server. | It reads all units at once. The slowest server sets the time. |
+| One machine seemed to send 1,094 MB/s. | The sample took the interface with the highest total, which changed between two samples. | It takes the one that carried most in that second. |
 | A sick server's clients could not be told from the others. | Recordings had no server. | Sign-ins and writes are also timed by the server that they began on. |
 
 Our guess had been that `check` was short of processor time, and needed a faster parser. Its machine was more than a quarter idle.
@@ -73,7 +74,7 @@ Written before the second trial. Do the changes to leases, a write's way, the li
 
 ## Second table: after the work on speed
 
-Commit 3b82a4a7, on other machines, whose hosts stole less: 2 to 4% at the median, and 23 to 68% at the worst. It cost COST_B core-hours.
+Commit 3b82a4a7, on other machines, whose hosts stole less: 2 to 4% at the median, and 23 to 68% at the worst. It cost 180 core-hours.
 The near site had 8 cores a server, and at rest it took all of the other 2,785 writes. The far site applied the backlog meanwhile, behind a cut.
 
 ### At rest, and beside a sick server
@@ -86,7 +87,7 @@ The alternating runs had 55c994bd, which has the panel and the flat tree. The la
 | Write p50 | 45, 43, 41 | 39, 42, 39; 40 | 21: **missed** |
 | Write p99, quiet | 115, 117, 144 | 91, 92, 87; 88 | 63, 76, 113; 93: **missed** twice |
 | Write p99, all | 184, 408, 156 | 163, 363, 1,589; 651 | The same: **missed** |
-| Failed writes | 0, 0, 0 | 0, 0, 79; 9 | All on noisy hosts |
+| Failed writes | 0, 0, 0 | 0, 0, 79; 9 | None on quiet hosts |
 | Sign-in p99, quiet | 30, 34, 63 | 29, 35, 32; 30 | 37, 50, 87; 67 |
 | Sign-in p99, all | 72, 171, 69 | 71, 163, 43; 221 | The same: **missed** three times |
 | Bare round trip p50 | 1.7, 1.5, 1.4 | 1.6, 1.6, 1.4; 2.0 | |
@@ -124,8 +125,9 @@ Each case is one run. Its comparison is the first table, which had other machine
 | It also shows what was written meanwhile | 54.6 s | **81.4 s** | 17.7 s | 25: **missed** |
 | Its writes that failed, in the whole load | 2,596 of 170 s | 264 of 100 s | | None: **missed** |
 | Its sign-in p99 in the worst 5 s | 1,393 ms | 1,548 ms | | Twice the 358 at rest: **missed** |
-| A server's cores, two to four minutes later | 2.7 | 2.6 | | |
-AFTERMATH
+| The median server's cores, during the reverts | 2.7 | 2.6 | | |
+| The same, seven to eleven minutes after the mount | | 2.3, with 38.5M of 44M changes unfolded | | As at rest within 15 minutes: not seen, and at that pace **missed** |
+| The quiet servers' sign-in p99 then | | 84 ms | | 1.5 times the 30 at rest: **missed** |
 
 | Phase | Half, s | 90% | Last | Computing | Kernel | Disk | Stolen | Idle | MB/s in | What it waited for |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -147,12 +149,15 @@ The two last clones lost 35 and 20% to their hosts. The slowest revert fetched f
 
 1. **A site mounts together, so one slow machine sets its heal.** Without that machine's 14 s the backlog would have shown after about 38 s (computed). A heal that long then needs a second mount.
 2. **The chain carries 72 MB/s.** Its machines were 13% idle, with 37% in the kernel for passing the bytes on. The WAN is no longer the limit: with no cap on its line, the near site fetched the same layers over 40 ms in 13.9 s.
-3. **A rejoin spends 7 to 10 s after its last bytes,** with its cores 90% busy. The survey, merges and the compiler compete with the changes that came meanwhile. The first write took about 3 s more after `serving`.
+3. **A rejoin spends 7 to 10 s after its last bytes,** with its cores 90% busy. The survey, merges and the compiler compete with the changes that came meanwhile. The first write took 2 to 4 s more after `serving`.
 4. **Unmerged layers are 2.2 GB.** No rejoin that fetches them can take 15 s at 1 Gbit/s. These sources had 184 layers, where the first trial's had 86, probably because the backlog was applied on more cores.
 5. **A write's round takes 16 ms on quiet hosts,** which is ten bare round trips. We did not trace it further.
 6. **A machine that loses half of its time stays in service,** and its clients are the slowest 1% of the site.
+7. **Upkeep is slow beside a full load.** Ten minutes after the heal, merges took 0.56 cores and the fold 0.07. Reads that miss the cache, and applying, still cost twice what they do at rest.
 
 The trial also found [a site that went on saving alone](bugs/a-site-saves-alone-beside-a-reachable-site.md).
-CHECKS_B
+
+**The checks.** No answer was wrong. `check` took 443 s. It found all five promises kept over 2,849,256 saved writes and 33 reverts and clones, and every entry as the backlog must leave it.
+Its two reads were shared by 29 servers, with the reverted ones and one clone. **`verify` did not finish**: under load it compared 17,000 entries a second on three servers, and we stopped it after 5M. So not every replica was compared whole.
 
 Not measured: 320 servers, Zipf keys, a site's own backlog of 3M changes, ZGC, a server of 8 GB, a storm of connections, and clones on shared cores.
