@@ -266,6 +266,11 @@ public final class LocalRun {
     return entry.cloned() && clock.millis() - entry.joinedMillis() < tuning().probationMillis();
   }
 
+  /** The same for this server, given its entry if it has one yet. */
+  public boolean isYoungClone(@Nullable ServerEntry mine) {
+    return mine == null ? identity.cloned() : isOnProbation(mine);
+  }
+
   /** Reads the clock for an event. False if the run has ended, and must not act on it. */
   public boolean beginEvent() {
     if (ending() == null) {

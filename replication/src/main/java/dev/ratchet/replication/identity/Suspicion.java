@@ -16,7 +16,7 @@ public record Suspicion(Trust trust, String reason) {
   public static final String DAMAGED_DATA = "its data was damaged";
   public static final String NO_TOKEN = "it has no generation token to rule out a revert";
   static final String SET_UP_IMAGE = "its disk may be a snapshot from before the first start";
-  private static final String NEW_TOKEN = "the generation token does not match the stored one";
+  public static final String NEW_TOKEN = "the generation token does not match the stored one";
 
   /** Null if a server with this disk is not newly suspect. */
   static @Nullable Suspicion atStart(Disk disk, Settings settings, Host host, byte[] token) {

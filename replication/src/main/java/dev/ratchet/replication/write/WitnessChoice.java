@@ -149,8 +149,7 @@ final class WitnessChoice {
     }
     builtRevision = roster.revision();
     builtAt = self.now();
-    ServerEntry mine = roster.entry(self.address());
-    boolean young = mine == null ? self.identity().cloned() : self.isOnProbation(mine);
+    boolean young = self.isYoungClone(roster.entry(self.address()));
     Map<String, String> rooms = new TreeMap<>();
     List<String> spare = new ArrayList<>();
     for (String address : new TreeSet<>(roster.layout().serversOf(self.settings().site()))) {
