@@ -229,19 +229,7 @@ public final class CachedStore implements AutoCloseable {
 
   /** Up to {@code max} of a term's postings, in order, starting at {@code fromId}. */
   public long[] postings(byte[] term, long fromId, int max) {
-    Ids ids = new Ids();
-    byte[] key = new byte[term.length + Long.BYTES];
-    database.scanTerm(
-        term,
-        fromId,
-        at -> {
-          // A longer key belongs to a value that has a zero byte where this one ends.
-          if (at.key(key) == key.length) {
-            ids.add(Keys.lastNumber(key));
-          }
-          return ids.size() < max;
-        });
-    return ids.toArray();
+    return database.postings(term, fromId, max);
   }
 
   /**

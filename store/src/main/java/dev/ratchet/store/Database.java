@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -23,9 +24,12 @@ public final class Database implements AutoCloseable {
   private final BaseTables base;
   private final LayerStack layers;
   private final List<Layer> unmounted;
+  private final UnaryOperator<Levels> consulted;
   private volatile LongConsumer scanListener = _ -> {};
 
-  private Database(BaseTables base, LayerStack layers, List<Layer> unmounted) {
+  private Database(
+      BaseTables base, LayerStack layers, List<Layer> unmounted, UnaryOperator<Levels> consulted) {
+    this.consulted = consulted;
     this.base = base;
     this.layers = layers;
     this.unmounted = unmounted;
@@ -45,7 +49,8 @@ public final class Database implements AutoCloseable {
       throw StoreCheck.explain(directory, e);
     }
     try {
-      return new Database(base, new LayerStack(base, base::write, settings), List.of());
+      LayerStack layers = new LayerStack(base, base::write, settings);
+      return new Database(base, layers, List.of(), UnaryOperator.identity());
     } catch (UncheckedIOException e) {
       base.close();
       throw e.getCause();
@@ -62,13 +67,26 @@ public final class Database implements AutoCloseable {
 
   /** The store as it will be once these are mounted. */
   public Database with(List<Layer> incoming) {
-    return new Database(base, layers, incoming);
+    return new Database(base, layers, incoming, consulted);
+  }
+
+  /** The base and the levels with a row of any of these entries, which is where their keys lie. */
+  public Database around(long... ids) {
+    return new Database(base, layers, unmounted, levels -> levels.holding(ids));
+  }
+
+  /**
+   * Where to look for a key of these entries: the base alone, then {@link #around} them, then
+   * everywhere. A level only adds keys, so the whole store has whatever a part has.
+   */
+  public List<Database> widening(long... ids) {
+    return List.of(around(), around(ids), this);
   }
 
   /** Reads what lies above the base. The levels hold only during the call. */
   public <T extends @Nullable Object> T above(Function<Levels, T> read) {
     try (View view = layers.enter()) {
-      return read.apply(view.levels.and(unmounted));
+      return read.apply(consulted.apply(view.levels.and(unmounted)));
     } catch (UncheckedIOException e) {
       throw unmounted.isEmpty() ? base.reported(e) : e;
     }
@@ -140,6 +158,23 @@ public final class Database implements AutoCloseable {
         to,
         visitor,
         all -> base.scan(Family.INDEX, from, to, all));
+  }
+
+  /** Up to {@code max} of a term's postings, in order, starting at {@code fromId}. */
+  public long[] postings(byte[] term, long fromId, int max) {
+    Ids ids = new Ids();
+    byte[] key = new byte[term.length + Long.BYTES];
+    scanTerm(
+        term,
+        fromId,
+        at -> {
+          // A longer key belongs to a value that has a zero byte where this one ends.
+          if (at.key(key) == key.length) {
+            ids.add(Keys.lastNumber(key));
+          }
+          return ids.size() < max;
+        });
+    return ids.toArray();
   }
 
   /**

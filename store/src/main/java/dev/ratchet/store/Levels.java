@@ -87,6 +87,20 @@ public final class Levels {
     return new Levels(all.stream().filter(level -> level.lastUsn() >= usn).toList(), layout);
   }
 
+  /** Those with a row of any of these entries. It reads no page. */
+  Levels holding(long[] ids) {
+    return new Levels(all.stream().filter(level -> holdsAny(level, ids)).toList(), layout);
+  }
+
+  private static boolean holdsAny(Level level, long[] ids) {
+    for (long id : ids) {
+      if (level.holds(id)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Where the last layer ends, or 0. The memory tables after it have lost no key. */
   public long lastSealedUsn() {
     long usn = 0;

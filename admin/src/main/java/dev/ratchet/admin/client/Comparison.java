@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares servers' entries, while they take writes.
@@ -37,6 +38,12 @@ public final class Comparison {
   /** The hash of an entry that a server does not hold. */
   public static final long ABSENT = 0;
 
+  /**
+   * So far a server in a hurry may get beyond the slice that is being compared. Whatever is written
+   * between the quickest and the slowest has to be read again.
+   */
+  public static final int SLICES_AHEAD = 2;
+
   private static final int STILL_PASSES = 2;
   private static final int MAX_PASSES = 4;
   private static final int MAX_SUSPECTS = 10_000;
@@ -48,7 +55,9 @@ public final class Comparison {
   private final List<Difference> differences = new ArrayList<>();
   private final Map<Member, List<Member>> behind = new LinkedHashMap<>();
   private KeySample keys = new KeySample(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE));
+  private @Nullable SliceScans<Member> scans;
   private boolean hurry;
+  private boolean rechecking;
   private long entries;
   private long changing;
 
@@ -79,7 +88,7 @@ public final class Comparison {
     this.wait = wait;
   }
 
-  /** Lets each server use several cores, because someone is waiting. */
+  /** Lets each server use several cores and scan ahead, because someone is waiting. */
   public void hurry() {
     hurry = true;
   }
@@ -106,7 +115,7 @@ public final class Comparison {
   public long compare(long from, int limit) throws IOException {
     Member reference = servers.getFirst();
     // All scan at once. Only a server whose limit fell at another ID has to scan again.
-    List<Slice> tries = AllAtOnce.map(servers, s -> slice(s, from, Long.MAX_VALUE, limit));
+    List<Slice> tries = scansAt(from, limit).take();
     Slice first = tries.getFirst();
     long to = first.to();
     List<Slice> slices =
@@ -134,6 +143,22 @@ public final class Comparison {
     return to;
   }
 
+  private SliceScans<Member> scansAt(long from, int limit) {
+    if (scans != null && !scans.areAt(servers, from)) {
+      scans.end();
+      scans = null;
+    }
+    if (scans == null) {
+      scans =
+          new SliceScans<>(
+              servers,
+              from,
+              hurry ? SLICES_AHEAD : 0,
+              (server, start) -> slice(server, start, Long.MAX_VALUE, limit));
+    }
+    return scans;
+  }
+
   public List<Member> servers() {
     return List.copyOf(servers);
   }
@@ -145,7 +170,7 @@ public final class Comparison {
 
   /** Has these entries examined again, wherever their IDs lie. */
   public void recheck(Collection<Long> ids) {
-    suspects.addAll(ids);
+    rechecking |= suspects.addAll(ids);
   }
 
   public long entriesSoFar() {
@@ -243,7 +268,9 @@ public final class Comparison {
   /** Reads each entry's hash on every server, and keeps the entries on which they disagree. */
   private Map<Long, Map<Long, List<Member>>> unequalVersions(List<Long> ids) throws IOException {
     Ids request = new Ids(ids.stream().mapToLong(id -> id).toArray());
-    List<LongBuffer> hashes = AllAtOnce.map(servers, server -> longs(server, "hashes", request));
+    // Another sample may have found what is rechecked.
+    String path = "hashes?keys=" + (rechecking ? KeySample.ALL : keys).turn();
+    List<LongBuffer> hashes = AllAtOnce.map(servers, server -> longs(server, path, request));
     Map<Long, Map<Long, List<Member>>> unequal = new LinkedHashMap<>();
     for (Long id : ids) {
       Map<Long, List<Member>> versions = new LinkedHashMap<>();

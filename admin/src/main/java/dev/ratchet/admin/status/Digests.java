@@ -36,7 +36,9 @@ public final class Digests {
   /** The scan can feed no more. */
   private static final int HASHERS = 3;
 
-  private static final int KEPT_SLICES = 3;
+  /** The one that is being compared, those ahead of it, and two for other comparisons. */
+  private static final int KEPT_SLICES = 1 + Comparison.SLICES_AHEAD + 2;
+
   private static final long NO_LIMIT = -1;
 
   /** Gives what counts of a stored record. */
@@ -70,8 +72,7 @@ public final class Digests {
           case "/api/slice" -> slice(directory, target).encode();
           case "/api/rows" ->
               bytes(rows(directory, Json.read(RowsRequest.class, body), keys(target)));
-          case "/api/hashes" ->
-              bytes(LongStream.of(Json.read(Ids.class, body).ids()).map(id -> hash(directory, id)));
+          case "/api/hashes" -> bytes(hashes(directory, Json.read(Ids.class, body), target));
           case "/api/names" -> Json.write(names(directory, Json.read(Ids.class, body), _ -> true));
           default -> null;
         });
@@ -164,8 +165,14 @@ public final class Digests {
     return new Hashes(found.last, found.pairs.build().toArray());
   }
 
-  private long hash(Directory directory, long id) {
-    long[] pair = scan(directory, new Start(id, KeySample.ALL), id, NO_LIMIT, false).pairs();
+  private LongStream hashes(Directory directory, Ids request, QueryStringDecoder target) {
+    // 0.7.0 names no sample.
+    KeySample keys = target.parameters().containsKey("keys") ? keys(target) : KeySample.ALL;
+    return LongStream.of(request.ids()).map(id -> hash(directory, id, keys));
+  }
+
+  private long hash(Directory directory, long id, KeySample keys) {
+    long[] pair = scan(directory, new Start(id, keys), id, NO_LIMIT, false).pairs();
     return pair.length == 0 ? Comparison.ABSENT : pair[1];
   }
 

@@ -4,12 +4,16 @@ import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.admin.api.Messages.Ids;
 import dev.ratchet.admin.api.Messages.RowsRequest;
 import dev.ratchet.admin.api.Slice;
 import dev.ratchet.platform.Json;
 import dev.ratchet.write.fixture.WritableStore;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +54,16 @@ class DigestsTest {
     BitSet differing = slice(digests, END, 1000).differingBuckets(before);
     assertThat(differing.stream()).containsExactly(Slice.bucket(server.entry(ANN).id()));
     assertThat(rows(digests, END)).isNotEqualTo(rows);
+  }
+
+  @Test
+  void anEntrysHashIsThatOfItsRowWhetherOrNotASampleIsNamed() {
+    LongBuffer row = ByteBuffer.wrap(rows(digests, END)).asLongBuffer();
+    byte[] body = Json.write(new Ids(new long[] {row.get(0)}));
+    for (String uri : List.of("/api/hashes", "/api/hashes?keys=7")) {
+      byte[] hash = digests.answer(server.directory, uri, body).orElseThrow();
+      assertThat(ByteBuffer.wrap(hash).getLong()).isEqualTo(row.get(1));
+    }
   }
 
   private Slice slice(Digests asked, long to, int limit) {

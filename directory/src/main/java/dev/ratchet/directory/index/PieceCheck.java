@@ -47,8 +47,16 @@ public final class PieceCheck {
       }
     }
     Ids unlisted = new Ids();
-    due.drain((key, ids) -> unlisted.addAll(Ids.without(Ids.decode(ids), listed(database, key))));
+    due.drain((key, ids) -> unlisted.addAll(lacking(database, key, Ids.decode(ids))));
     return unlisted.sorted();
+  }
+
+  private static long[] lacking(Database database, byte[] key, long[] ids) {
+    long[] left = ids;
+    for (Database part : database.widening(ids)) {
+      left = left.length == 0 ? left : Ids.without(left, listed(part, key));
+    }
+    return left;
   }
 
   private static long[] listed(Database database, byte[] key) {

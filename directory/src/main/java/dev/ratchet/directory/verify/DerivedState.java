@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,16 +55,30 @@ final class DerivedState {
     store = published.store();
   }
 
-  static byte[] nameKey(Row row) {
+  private static byte[] nameKey(Row row) {
     return Keys.name(row.parent(), row.name().normalizedRdn());
+  }
+
+  /** For each of some neighbouring entries, the claims to its name that are quick to find. */
+  List<byte[]> claims(List<Row> rows) {
+    List<byte[]> keys = rows.stream().map(DerivedState::nameKey).toList();
+    List<byte[]> claims = new ArrayList<>(store.database().base().getAll(Family.NAMES, keys));
+    int[] late = IntStream.range(0, rows.size()).filter(i -> lacks(claims.get(i), rows.get(i))).toArray();
+    if (late.length > 0) {
+      Database near = store.database().around(Arrays.stream(late).mapToLong(i -> rows.get(i).id()).toArray());
+      List<byte[]> above = near.names(Arrays.stream(late).mapToObj(keys::get).toList());
+      for (int i = 0; i < late.length; i++) {
+        claims.set(late[i], above.get(i));
+      }
+    }
+    return claims;
   }
 
   /**
    * A change may have overtaken the caller's reads, so a fault counts only if it is found again.
    *
    * @param row null if the entry is not live
-   * @param claims what the base has under its {@link #nameKey}, which mostly spares asking the
-   *     layers
+   * @param claims its {@link #claims}, which mostly spare asking every layer
    */
   byte[] faults(long id, @Nullable Row row, byte[] claims) {
     byte[] faults =
@@ -217,11 +232,21 @@ final class DerivedState {
 
   /** A listing of children passes over the layers that do not name the parent. */
   private void checkListing(Row row, ByteWriter faults) {
-    Ids listed = new Ids();
-    var _ = published.tree().names().claims(nameKey(row), 1, listed);
-    if (!Ids.contains(listed.sorted(), row.id())) {
+    if (store.database().widening(row.id()).stream().noneMatch(part -> lists(part, row))) {
       faults.fixed64(row.parent());
     }
+  }
+
+  private static boolean lists(Database part, Row row) {
+    byte[] key = nameKey(row);
+    boolean[] listed = {false};
+    part.scanNames(
+        key,
+        at -> {
+          listed[0] = Arrays.equals(at.key(), key) && !lacks(at.value(), row);
+          return false;
+        });
+    return listed[0];
   }
 
   /** Those by which an equality filter, or a listing of one of its groups, must find the entry. */
@@ -253,6 +278,8 @@ final class DerivedState {
   }
 
   private boolean finds(byte[] term, long id) {
-    return Ids.contains(store.postings(term, id, 1), id) && !store.cachedTermLacks(term, id);
+    return store.database().widening(id).stream()
+            .anyMatch(part -> Ids.contains(part.postings(term, id, 1), id))
+        && !store.cachedTermLacks(term, id);
   }
 }

@@ -37,7 +37,10 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("BadInstanceof")
 public final class EntryDigests {
   private static final int REMEMBERED_GROUPS = 1 << 16;
-  private static final int PAGE_BYTES = 256 << 10;
+
+  /** Each page begins with a seek in every layer. */
+  private static final int PAGE_BYTES = 1 << 20;
+
   private static final int MAX_PAGES_AHEAD = 8;
 
   /** Says whether to go on. */
@@ -104,6 +107,7 @@ public final class EntryDigests {
         Ids pairs = pending.remove().join();
         for (int i = 0; i < pairs.size(); i += 2) {
           if (!visitor.visit(pairs.get(i), pairs.get(i + 1))) {
+            pending.forEach(unwanted -> unwanted.cancel(false));
             return;
           }
         }
@@ -149,16 +153,10 @@ public final class EntryDigests {
       Ids pairs = new Ids();
       Displacements displacements = new Displacements(published);
       @Nullable Row[] stored = new Row[ids.size()];
-      List<byte[]> names = new ArrayList<>(ids.size());
-      for (int i = 0; i < ids.size(); i++) {
-        if (Row.live(ids.get(i), StateCodec.fold(records.get(i))) instanceof Row row) {
-          stored[i] = row;
-          names.add(DerivedState.nameKey(row));
-        }
-      }
-      Iterator<byte[]> claims = store.database().base().getAll(Family.NAMES, names).iterator();
-      long[] missed =
-          derived.missedBySubstrings(Arrays.stream(stored).filter(Objects::nonNull).toList());
+      Arrays.setAll(stored, i -> Row.live(ids.get(i), StateCodec.fold(records.get(i))));
+      List<Row> rows = Arrays.stream(stored).filter(Objects::nonNull).toList();
+      Iterator<byte[]> claims = derived.claims(rows).iterator();
+      long[] missed = derived.missedBySubstrings(rows);
       for (int i = 0; i < ids.size(); i++) {
         long id = ids.get(i);
         Row live = stored[i];

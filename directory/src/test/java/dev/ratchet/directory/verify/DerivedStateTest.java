@@ -180,6 +180,27 @@ class DerivedStateTest {
   }
 
   @Test
+  void keysInTheBaseAndInSeveralLayersDoNotShowButALackingOneDoes() {
+    List<Op> changes =
+        List.of(
+            modify(ann, set("mail", "new")),
+            modify(group, member(ann, true)),
+            rename(ann, EntryId.BASE, "cn=anne"),
+            Fixture.add(Fixture.id(1), unit, "cn=bob"));
+    for (Op change : changes) {
+      sound.write(change);
+      faulty.write(change);
+      faulty.directory.flush();
+    }
+    sound.directory.tidy();
+    assertThat(differing()).isEmpty();
+
+    sound.write(modify(ann, set("mail", "newest")));
+    published.write(record(ann));
+    assertThat(differing()).containsExactly(ann);
+  }
+
+  @Test
   void eachEntryOfALargeDirectoryHasOneTurnIn256() {
     List<Long> turns = new ArrayList<>();
     for (long turn = -1; turn < 256; turn++) {
