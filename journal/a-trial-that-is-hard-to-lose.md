@@ -44,7 +44,7 @@ Two servers on four cores each took 1,500 writes and 1,250 reads a second. Both 
 | 2M entries, one run on cores that other work shared, in s | 110 | 23 |
 
 In the first row the load ended after about 24 s, which helps 0.7.0. The median is 103,000 entries a second, or six and a half minutes for 40M, against a target of five. The profile is now flat. Two fifths are the checks of the cache and the names, a sixth the substring lists, and a tenth the records themselves.
-All servers still go from slice to slice together, so the slowest of 320 sets the pace of each. Nothing was run at that size.
+All servers went from slice to slice together, until [they came to scan ahead](comparing-over-layers.md).
 
 ## `check`
 

@@ -86,10 +86,7 @@ final class SliceScans<S> {
       S server = servers.get(i);
       BiFunction<Slice, Slice, Slice> afterBoth =
           (_, first) -> first.to() == Long.MAX_VALUE ? first : scan(server, first.to() + 1);
-      scans.add(
-          before
-              .get(i)
-              .thenCombineAsync(before.getFirst(), afterBoth, THREADS));
+      scans.add(before.get(i).thenCombineAsync(before.getFirst(), afterBoth, THREADS));
     }
     return scans;
   }

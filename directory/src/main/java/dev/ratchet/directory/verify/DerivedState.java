@@ -63,9 +63,11 @@ final class DerivedState {
   List<byte[]> claims(List<Row> rows) {
     List<byte[]> keys = rows.stream().map(DerivedState::nameKey).toList();
     List<byte[]> claims = new ArrayList<>(store.database().base().getAll(Family.NAMES, keys));
-    int[] late = IntStream.range(0, rows.size()).filter(i -> lacks(claims.get(i), rows.get(i))).toArray();
+    int[] late =
+        IntStream.range(0, rows.size()).filter(i -> lacks(claims.get(i), rows.get(i))).toArray();
     if (late.length > 0) {
-      Database near = store.database().around(Arrays.stream(late).mapToLong(i -> rows.get(i).id()).toArray());
+      Database near =
+          store.database().around(Arrays.stream(late).mapToLong(i -> rows.get(i).id()).toArray());
       List<byte[]> above = near.names(Arrays.stream(late).mapToObj(keys::get).toList());
       for (int i = 0; i < late.length; i++) {
         claims.set(late[i], above.get(i));
