@@ -279,6 +279,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Undo by one rule](undo-by-one-rule.md)
 - [What the help desk's page may claim, and to whom](what-the-desks-page-may-claim.md)
 - [The archive](archive.md)
+- [Comparing over many layers](comparing-over-layers.md)
 
 ## Testing and measuring
 
