@@ -61,7 +61,7 @@ The servers go through each slice together, so the slowest sets the pace. On a q
 | On real machines | The cause | Now |
 |---|---|---|
 | Twenty new machines failed `up`. | The first machine was still in the last `up`, and gave them that step's answer. | A meeting hangs up on a machine that it does not await, which then tries again. |
-| Three reverts were reported as never recovered, and their times were lost. | The probe searches for 100 devices by a substring before it reports, and each search took 20 s. | It spends 10 s on those, and says how many it made. |
+| Three reverts were reported as never recovered, and their times were lost. | The probe searches for 100 devices by a substring before it reports, and each search took 20 s. | For the second trial it spent only 10 s on those. That weakened the check, so it was taken back. The probe still has to report its time before it searches. |
 | `check` had taken 19 minutes. | It read as many units at once as its own machine had cores. Each reader only waits for a server. | It reads all units at once. The slowest server sets the time. |
 | One machine seemed to send 1,094 MB/s. | The sample took the interface with the highest total, which changed between two samples. | It takes the one that carried most in that second. |
 | A sick server's clients could not be told from the others. | Recordings had no server. | Sign-ins and writes are also timed by the server that they began on. |

@@ -9,7 +9,6 @@ import dev.ratchet.bench.history.Key;
 import dev.ratchet.bench.history.Verdict;
 import dev.ratchet.bench.hospital.Entries;
 import dev.ratchet.bench.hospital.Hospital;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,14 +18,9 @@ import java.util.Set;
 public final class BacklogSample {
   private static final int WRITES = 400;
 
-  /** Among millions of devices in unmerged layers, one such search has taken 25 s. */
-  private static final Duration FOR_SUBSTRINGS = Duration.ofSeconds(10);
-
   private final LDAPConnection connection;
   private final Entries entries;
   private final List<String> violations = new ArrayList<>();
-  private long substringNanos;
-  private int substrings;
 
   private BacklogSample(LDAPConnection connection, Hospital hospital) {
     this.connection = connection;
@@ -51,9 +45,7 @@ public final class BacklogSample {
         case COVER -> {}
       }
     }
-    String evidence =
-        "the backlog's last %,d writes, %d of them also by a substring"
-            .formatted(count, sample.substrings);
+    String evidence = "the backlog's last %,d writes".formatted(count);
     return new Verdict("First answers", evidence, sample.violations);
   }
 
@@ -68,25 +60,21 @@ public final class BacklogSample {
   private void checkDevice(BacklogWrites.Write write) throws LDAPException {
     Entry device = Entries.collect(out -> entries.device(write.key().number(), out));
     String name = device.getAttributeValue("cn");
-    String serial = device.getAttributeValue("serialNumber");
-    search(Filter.createEqualityFilter("cn", name), device, write);
-    search(Filter.createEqualityFilter("serialNumber", serial), device, write);
-    if (substringNanos < FOR_SUBSTRINGS.toNanos()) {
-      long began = System.nanoTime();
-      search(Filter.createSubAnyFilter("cn", name.substring(name.indexOf('-'))), device, write);
-      substringNanos += System.nanoTime() - began;
-      substrings++;
-    }
-  }
-
-  private void search(Filter filter, Entry device, BacklogWrites.Write write) throws LDAPException {
-    boolean found =
-        connection
-                .search(Hospital.BASE, SearchScope.SUB, filter, "1.1")
-                .getSearchEntry(device.getDN())
-            != null;
-    if (found != (write.value() == Key.PRESENT)) {
-      violations.add("%s %s %s".formatted(filter, found ? "finds deleted" : "misses", write.key()));
+    for (Filter filter :
+        List.of(
+            Filter.createEqualityFilter("cn", name),
+            Filter.createSubAnyFilter("cn", name.substring(name.indexOf('-'))),
+            Filter.createEqualityFilter(
+                "serialNumber", device.getAttributeValue("serialNumber")))) {
+      boolean found =
+          connection
+                  .search(Hospital.BASE, SearchScope.SUB, filter, "1.1")
+                  .getSearchEntry(device.getDN())
+              != null;
+      if (found != (write.value() == Key.PRESENT)) {
+        violations.add(
+            "%s %s %s".formatted(filter, found ? "finds deleted" : "misses", write.key()));
+      }
     }
   }
 }
