@@ -61,8 +61,9 @@ final class Gatherer {
 
   private final BitSet moved = new BitSet();
 
-  /** The reporters of each set of holders. */
-  private final IdentityHashMap<Set<RunId>, List<Reporter>> holding = new IdentityHashMap<>();
+  /** The reporters of each set of holders, and of each panel. */
+  private final IdentityHashMap<Collection<RunId>, List<Reporter>> holding =
+      new IdentityHashMap<>();
 
   private List<Members> inForce = List.of();
 
@@ -143,7 +144,17 @@ final class Gatherer {
   }
 
   private static <K> List<Reporter> found(Collection<K> keys, Map<K, Reporter> among) {
-    return keys.stream().filter(among::containsKey).map(among::get).toList();
+    List<Reporter> found = new ArrayList<>(keys.size());
+    for (K key : keys) {
+      if (among.get(key) instanceof Reporter reporter) {
+        found.add(reporter);
+      }
+    }
+    return found;
+  }
+
+  private List<Reporter> reportersOf(Collection<RunId> runs) {
+    return holding.computeIfAbsent(runs, all -> found(all, reporters));
   }
 
   /** {@code offSiteMillis} is how long a write waits for another site in any case. */
@@ -217,7 +228,7 @@ final class Gatherer {
   }
 
   private long leastOf(Set<RunId> holders, int origin) {
-    List<Reporter> reporting = holding.computeIfAbsent(holders, all -> found(all, reporters));
+    List<Reporter> reporting = reportersOf(holders);
     long least = reporting.size() < holders.size() ? 0 : Long.MAX_VALUE;
     for (Reporter holder : reporting) {
       least = Math.min(least, holder.head(origin));
@@ -239,7 +250,7 @@ final class Gatherer {
     // Safety rule: panel-stands-in.
     long least = Long.MAX_VALUE;
     for (List<RunId> panel : panels) {
-      least = Math.min(least, reachedBy(Panel.most(panel), found(panel, reporters), value));
+      least = Math.min(least, reachedBy(Panel.most(panel), reportersOf(panel), value));
     }
     return least;
   }

@@ -10,11 +10,12 @@ import dev.ratchet.replication.link.Tempo;
 import dev.ratchet.replication.wire.Message.RoundRole;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -81,8 +82,7 @@ final class Gathering {
         long waited = Math.min(heads.uncommonMillis(), peer.quietMillis());
         long since = Math.max(each.getValue(), clock.awake() - waited);
         if (clock.reached(since + self.timing().late() + 2 * tempo.pauseMillis())) {
-          silentAt.put(each.getKey(), clock.awake());
-          lost = true;
+          lost |= silentAt.put(each.getKey(), clock.awake()) == null;
         }
       }
     }
@@ -123,14 +123,15 @@ final class Gathering {
   private List<Mate> rank(boolean small) {
     List<String> candidates = new ArrayList<>(lists.members());
     Collections.rotate(candidates, small ? 0 : -Math.min(FIRST_LEAF, candidates.size() - 1));
-    List<Mate> usable = new ArrayList<>();
+    SortedMap<Integer, List<Mate>> byUnheard = new TreeMap<>();
     for (String address : candidates) {
       Mate member = address.equals(self.address()) ? me : mates.at(address);
       if (member != null && isUsable(member)) {
-        usable.add(member);
+        byUnheard.computeIfAbsent(unheardBy(member), _ -> new ArrayList<>()).add(member);
       }
     }
-    usable.sort(Comparator.comparingInt(this::unheardBy));
+    List<Mate> usable = new ArrayList<>(candidates.size());
+    byUnheard.values().forEach(usable::addAll);
     return usable;
   }
 

@@ -90,6 +90,11 @@ final class ReadLeases {
   private long blockedSince = NEVER;
   private long nextFetchAt;
 
+  /** No ask is due before then, unless a grant or a request comes or another panel is named. */
+  private long nextAskAt = -NEVER;
+
+  private List<RunId> named = Panel.NONE;
+
   ReadLeases(
       LocalRun self, Peers peers, Mates mates, MemberLists lists, ShownHeads heads, Tempo tempo) {
     this.tempo = tempo;
@@ -194,6 +199,7 @@ final class ReadLeases {
                 ? Deadline.PAST
                 : new Deadline(self.now() + left, clock.wallMillis() + left);
     answerWaiting(waived);
+    nextAskAt = stale ? -NEVER : nextAskAt;
     stale = false;
     renew();
   }
@@ -328,11 +334,18 @@ final class ReadLeases {
     if (clock.awake() >= wantedUntil || validUntil == NEVER) {
       return;
     }
-    Waiting first = waiting.peek();
+    List<RunId> usable = isTrueOfMost(panel, this::isPrompt) ? panel : Panel.NONE;
+    if (!waiting.isEmpty() || !usable.equals(named) || self.reached(self.now() + nextAskAt - now)) {
+      named = usable;
+      askThoseDue(now, blocked);
+    }
+  }
 
+  private void askThoseDue(long now, boolean blocked) {
+    Waiting first = waiting.peek();
     long pause = Math.max(PAUSE_MILLIS, tempo.pauseMillis() / 2);
     long clockOffset = self.clock().millis() - now;
-    List<RunId> named = isTrueOfMost(panel, this::isPrompt) ? panel : Panel.NONE;
+    nextAskAt = blocked ? -NEVER : now + self.timing().renewal();
     int spare = leases.size() / LEASES_A_SPARE;
     for (Lease lease : leases.values()) {
       boolean urgent =
@@ -349,10 +362,13 @@ final class ReadLeases {
           urgent
               ? lease.askedAt() + pause
               : nextRenewal(lease, shortMillis, clockOffset) - clockOffset;
-      if (!lease.isAsking()
-          && (lease.isMet() || !blocked)
-          && self.reached(self.now() + dueAt - now)) {
+      if (lease.isAsking() || (blocked && !lease.isMet())) {
+        continue;
+      }
+      if (self.reached(self.now() + dueAt - now)) {
         lease.ask(now, turn, named, shortMillis, waitsForWan, queued);
+      } else {
+        nextAskAt = Math.min(nextAskAt, dueAt);
       }
     }
   }
