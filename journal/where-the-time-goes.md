@@ -161,3 +161,8 @@ The trial also found [a site that went on saving alone](bugs/a-site-saves-alone-
 Its two reads were shared by 29 servers, with the reverted ones and one clone. **`verify` did not finish**: under load it compared 17,000 entries a second on three servers, and we stopped it after 5M. So not every replica was compared whole.
 
 Not measured: 320 servers, Zipf keys, a site's own backlog of 3M changes, ZGC, a server of 8 GB, a storm of connections, and clones on shared cores.
+
+## The third question
+
+Written before the third trial. Do 320 servers in 14 sites keep the five promises with 40M entries, under the full load and ten minutes of faults? Where does the time go there, and which of its costs grow with the fleet?
+Then what gives way first at 10,000 writes a second, and 3,125 reads for each server? No smaller trial can answer the first: the tree between sites, the voters' links and the news of a new run all depend on the fleet's size.
