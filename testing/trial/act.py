@@ -120,7 +120,7 @@ class Act:
             servers = {*plan.servers, *running_servers(self.machine), *clones}
             words: list[object] = ["bench", "count-traffic", "--seconds", load.seconds]
             words += ["--console", ",".join(server.console for server in servers)]
-            words += ["--ca", self.machine.kit.authority, "--every", 10]
+            words += ["--ca", self.machine.kit.authority, "--every", 10, "--links"]
             self.run("traffic", words, "-Xmx512m")
 
     def run(self, name: str, words: list[object], java_options: str) -> None:

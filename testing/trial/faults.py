@@ -1,9 +1,11 @@
 """What a host can do to its servers, each at a time that all machines know."""
 
 import json
+import re
 import signal
 import subprocess
 import sys
+import threading
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -38,6 +40,7 @@ SIGNALS = {
 PROBE_LEAD = 5
 PROBE_JAVA_OPTIONS = "-Xmx256m -XX:-UseZGC -XX:+UseSerialGC -XX:TieredStopAtLevel=1"
 LONGEST_RECOVERY = 300
+NO_RECOVERY = f"no recovery within {LONGEST_RECOVERY} s"
 STARVED_SECONDS, LOOPS_A_CORE = 10, 4
 
 
@@ -71,13 +74,20 @@ class Strike:
         self.targets = fault.servers(machine.plan)
         self.own = processes(machine, self.targets)
         self.probes: list[subprocess.Popen[str]] = []
+        # The probes that have told their time, and go on to check the server's answers.
+        self.checking: list[subprocess.Popen[str]] = []
         # `began` has the servers whose recovery is timed from after the fault's second.
         self.details: dict[str, Any] = {"began": {}}
 
     def run(self) -> dict[str, float]:
         """Returns the seconds that each recovery took."""
         try:
-            return self.strike()
+            seconds = self.strike()
+            for probe in self.checking:
+                results, errors = probe.communicate()
+                if probe.returncode:
+                    self.details["error"] = one_line(errors, results)
+            return seconds
         finally:
             for probe in self.probes:
                 probe.kill()
@@ -165,7 +175,7 @@ class Strike:
             self.details["began"][process.server.name] = time.time()
             process.start()
         return {
-            process.server.name: seconds_to_save(probe) - outage[process]
+            process.server.name: self.seconds_to_save(probe) - outage[process]
             for process, probe in probes.items()
         }
 
@@ -187,7 +197,22 @@ class Strike:
         sleep_until(self.at)
         for process in runs:
             process.start()
-        return {p.server.name: seconds_to_save(probe) for p, probe in probes.items()}
+        return {p.server.name: self.seconds_to_save(probes[p]) for p in probes}
+
+    def seconds_to_save(self, probe: subprocess.Popen[str]) -> float:
+        assert probe.stderr
+        limit = threading.Timer(LONGEST_RECOVERY, probe.kill)
+        limit.start()
+        said = []
+        try:
+            for line in probe.stderr:
+                if found := re.search(r"saved a write after (\S+) s", line):
+                    self.checking.append(probe)
+                    return float(found[1])
+                said.append(line)
+        finally:
+            limit.cancel()
+        raise RuntimeError(one_line(*said) or NO_RECOVERY)
 
     def rejoin_probe(
         self, process: ServerProcess, cause: str, *more: object
@@ -209,11 +234,11 @@ def outcome(probe: subprocess.Popen[str]) -> dict[str, Any]:
     try:
         results, errors = probe.communicate(timeout=LONGEST_RECOVERY)
     except subprocess.TimeoutExpired:
-        raise RuntimeError(f"no recovery within {LONGEST_RECOVERY} s") from None
+        raise RuntimeError(NO_RECOVERY) from None
     if probe.returncode:
-        raise RuntimeError(" ".join(f"{errors} {results}".split()))
+        raise RuntimeError(one_line(errors, results))
     return json.loads(results)
 
 
-def seconds_to_save(probe: subprocess.Popen[str]) -> float:
-    return outcome(probe)["rejoins"][0]["seconds"]
+def one_line(*texts: str) -> str:
+    return " ".join(" ".join(texts).split())

@@ -24,7 +24,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,7 +47,8 @@ final class Probes {
     @Option(names = "--out", paramLabel = "FILE", description = "Record for `report` and `check`.")
     @Nullable Path out;
 
-    final List<Verdict> verdicts = new CopyOnWriteArrayList<>();
+    /** Checks that go on after the measuring. The recording does not wait for them. */
+    final List<CompletableFuture<Verdict>> checks = new CopyOnWriteArrayList<>();
 
     abstract List<Recording> measure(LoadTarget target) throws IOException, LDAPException;
 
@@ -57,6 +60,7 @@ final class Probes {
         RecordingFile.write(all, out);
       }
       Report report = new Report().load(all);
+      List<Verdict> verdicts = checks.stream().map(Parallel::await).toList();
       return output.print(verdicts.isEmpty() ? report : report.verdicts(verdicts));
     }
   }
@@ -108,8 +112,10 @@ final class Probes {
       Recording recording = new Recording();
       recording.history().addAll(probe.awaitSavedWrite(url.toString(), cause, start, LONGEST_WAIT));
       if (generated != null) {
-        verdicts.add(probe.sample(generated));
+        checks.add(Parallel.begin(url, _ -> probe.sample(generated)));
       }
+      double seconds = recording.history().rejoins().getLast().seconds();
+      System.err.printf(Locale.ROOT, "%s saved a write after %.3f s.%n", url, seconds);
       return recording;
     }
   }

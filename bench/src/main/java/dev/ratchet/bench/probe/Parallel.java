@@ -26,8 +26,19 @@ public final class Parallel {
           .map(item -> CompletableFuture.supplyAsync(() -> unchecked(work, item), pool))
           .toList()
           .stream()
-          .map(CompletableFuture::join)
+          .map(Parallel::await)
           .toList();
+    }
+  }
+
+  /** Begins work on one item, on a thread of its own. */
+  public static <T, R> CompletableFuture<R> begin(T item, Work<T, R> work) {
+    return CompletableFuture.supplyAsync(() -> unchecked(work, item), Thread.ofPlatform()::start);
+  }
+
+  public static <R> R await(CompletableFuture<R> begun) {
+    try {
+      return begun.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
