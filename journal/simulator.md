@@ -82,7 +82,7 @@ This search was of an earlier commit, whose checkers excused more. Seeds 1 to 1,
 | Seeds | What happens |
 |---|---|
 | 339666, 991820 | A reverted site that had a majority of voters opens without its last writes. This is a [known limit](../docs/guarantees.md#if-a-majority-of-voters-is-lost). |
-| 521565 | A server with a mended journal stays closed, and [needs an operator](../docs/guarantees.md#other-cases). |
+| 521565 | A server with a mended journal stays closed, and [needs an operator](../docs/outages.md#voters-are-down). |
 | 744915 | A stale read in a site of two. It is fixed, and the search has not been repeated since. |
 
 | | |

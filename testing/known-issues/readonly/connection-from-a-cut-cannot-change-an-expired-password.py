@@ -1,7 +1,7 @@
 """Ann signs in at a read-only server that is cut off. Her password then expires, the cut heals,
 and she changes the password on that connection. (Control: she signs in before the cut.)
 
-Expected: expiry does not end an open connection (docs/security.md). The change succeeds.
+Expected: expiry does not end an open connection (docs/access.md). The change succeeds.
 
 Today: she can read, but each write gets (50), so she needs a reset.
 

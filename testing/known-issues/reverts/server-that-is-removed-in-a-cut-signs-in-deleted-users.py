@@ -2,7 +2,7 @@
 deletes Ann. She then signs in at a removed server. (Control: she tries one that was not
 removed.)
 
-Expected (docs/operating.md): a removed server stays out.
+Expected (docs/secrets.md): a removed server stays out.
 
 Today: it answers from its old entries until it hears of the removal.
 

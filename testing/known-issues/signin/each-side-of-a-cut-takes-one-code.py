@@ -1,7 +1,7 @@
 """Ann signs in with a one-time code while two sites are cut apart. Someone repeats her
 password and code in the other site. (Control: there is no cut.)
 
-Expected (docs/security.md): a code works once.
+Expected (docs/passwords.md): a code works once.
 
 Today: both sign-ins succeed.
 

@@ -2,7 +2,7 @@ package dev.ratchet.reference.model;
 
 import dev.ratchet.reference.model.Handles.Kind;
 
-/** Which reads leave a line in the audit log, as docs/security.md has it. */
+/** Which reads leave a line in the audit log, as docs/audit-log.md has it. */
 public record Auditing(View view) {
   /** For a search of the entry alone, whose filter is on that attribute. */
   public Truth ofTest(String entry, Attribute attribute) {
