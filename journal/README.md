@@ -8,7 +8,7 @@ Release 0.1.0 is commit `00a0859`, 0.2.0 is `cc4b563`, 0.3.0 is `2e25cff`, 0.4.0
 
 To learn why the protocol is as it is, read the first two entries, and then those on [members](site-members-and-rounds.md), [the gate](gate-asks-the-site.md) and [saving alone](saving-alone.md).
 
-**A decision still holds unless its line says what replaced it.** When you add an entry, add its line here. If you build two designs,
+**A decision still holds unless its line here, and the status at its top, say what replaced it.** When you add an entry, add its line here. If you build two designs,
 commit the loser too, remove it in the next commit, and name that commit's subject in the entry. Some older entries name losers that have no commit.
 
 ## Replication and safety

@@ -1,5 +1,7 @@
 # A write is stamped only while someone waits for it
 
+**Status:** partly replaced by [A write that has waited must be proven to have no rival](late-writes.md).
+
 **Problem.** A reset goes to a frozen server. The client gives up and saves a newer password elsewhere. The server thaws,
 stamps the old reset with the present time, and it wins: 20 of 20 in 0.3.0. The reset may be in the hashing pool, in the
 replica's queue, in the socket's buffer, in a connection not yet accepted, or still in the client's kernel.

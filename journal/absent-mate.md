@@ -1,5 +1,7 @@
 # An absent mate stays a witness for a minute
 
+**Status:** replaced by [The gate asks a group of the site](gate-asks-the-site.md) and [A stalled mate stays on the witness list](standby-witness.md).
+
 The bug: [a WAN cut during a restart stops the mate's sign-ins](bugs/wan-cut-during-a-restart-stops-the-mates-sign-ins.md).
 
 **What any fix must cost.** A and M are a site of two. A stops, and later the WAN fails.

@@ -1,5 +1,7 @@
 # Roles, and a lockout that cannot stop the hospital
 
+**Status:** partly replaced by [Guesses count on all servers](shared-guesses.md).
+
 ## Roles in place of access control lists
 Every search result passes the read check for each attribute, 240,000 times a second. An ordered list of
 rules with filters, as in OpenLDAP, would be evaluated there, and is easy to get wrong. The needs were five

@@ -1,5 +1,7 @@
 # The time that dates a change
 
+**Status:** replaced by [One time for the cluster, and none for restores](one-time.md).
+
 **Problem.** Only clocks can order two writes on either side of a cut. A server whose clock was a minute ahead beat every write of the next minute.
 The same one reading also trimmed its journal early, ended a clone's probation, and judged the age of an undelete.
 

@@ -1,5 +1,7 @@
 # Real password hashes: the cost of one, and whose turn it is
 
+**Status:** partly replaced by [Argon2id on Java's vectors](argon2-on-vectors.md).
+
 ## The problem
 With Argon2id, a 4-core server checked under 200 passwords a second. A reverted one had no fingerprints and refused sign-ins, and 400 repeats
 of stale passwords a second starved the good ones. The hash keeps its parameters throughout: 19 MiB, two passes, one lane.

@@ -1,5 +1,7 @@
 # Which Argon2id, and how repeat sign-ins stay fast
 
+**Status:** partly replaced by [Real password hashes: the cost of one, and whose turn it is](argon2-roofline.md).
+
 ## The problem
 Argon2id at 19 MiB and two passes costs tens of milliseconds. A shift change is tens of thousands of
 sign-ins a second, and no feature should be slower than OpenLDAP, which calls the reference C library.

@@ -1,5 +1,7 @@
 # Auditing whole sites, freezes and flipped bits
 
+**Status:** partly replaced by [The audit judges by the network, and not by the servers](audit-by-the-network.md).
+
 **Problem.** The audit passed on 0.3.0, which lost writes in a site's revert, answered from stale servers, carried out abandoned
 resets and spread flipped bits. It had no fault that lost two servers, and judged clients without the session control only on one address.
 

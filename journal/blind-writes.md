@@ -1,5 +1,7 @@
 # Applying a change without reading its entry
 
+**Status:** partly replaced by [Layers as the store's upper levels](layers-in-the-store.md).
+
 ## The problem
 
 Every server applies every write, and a reverted one has to apply millions before it may serve. A prototype that read,

@@ -1,5 +1,7 @@
 # A backlog in rounds of table files
 
+**Status:** replaced by [The cost of replaying a backlog into layers](replay-into-layers.md).
+
 ## The problem
 
 Version 0.3.0's store needed 99 s for 43M changes on 40M entries. It encoded 512 changes at a time, so it wrote and indexed much that the next

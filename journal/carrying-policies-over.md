@@ -1,5 +1,7 @@
 # What an import makes of policies, dynamic groups and repeated definitions
 
+**Status:** partly replaced by [Dynamic groups are a view of the caller's](dynamic-groups.md).
+
 ## The problem
 
 [An import judged each account once](what-an-import-bars.md) and then forgot the old policy, so no password expired again and one character was long enough.

@@ -1,5 +1,7 @@
 # A long catch-up as table files
 
+**Status:** replaced by [Layers as the store's upper levels](layers-in-the-store.md).
+
 ## The problem
 
 Replay ran at 209,000 changes a second, because one thread inserted every key into RocksDB's skip list. In the shift change's

@@ -1,5 +1,7 @@
 # A replay in a new process
 
+**Status:** partly replaced by [A minute behind, on a cold machine](minute-behind.md).
+
 **Problem.** A revert that is a minute behind took 2.2 s, of which the replay was 1.7, though a warm server replays the same 180,000
 changes in 0.6. [The last look](catch-up-as-files.md#the-cold-catch-up-did-not-move) found "nothing large". It had looked at what the code does,
 and the cost was in how the JVM runs it.

@@ -1,5 +1,7 @@
 # What a change costs a serving server
 
+**Status:** partly replaced by [Layers as the store's upper levels](layers-in-the-store.md).
+
 ## The problem
 
 At 3,000 changes a second the store took 0.35 to 0.4 of a core on every server: about half to apply, a third to tidy, and the rest to flush and

@@ -1,5 +1,7 @@
 # Draining a backlog beside clients
 
+**Status:** partly replaced by [A site mounts together](a-site-mounts-together.md).
+
 ## The problem
 
 Four servers in two sites, 5M changes to apply on each, 60,000 reads and 3,000 writes a second. Version 0.2.0 was level in 50 to 58 s, but

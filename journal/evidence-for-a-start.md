@@ -1,5 +1,7 @@
 # What a start must hear
 
+**Status:** replaced by [The gate asks a group of the site](gate-asks-the-site.md).
+
 ## Problem
 
 A plain start needed one answer. Two servers of five were off while 200 users were deleted, restarted while they reached only

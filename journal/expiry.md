@@ -1,5 +1,7 @@
 # What an expiry may and may not do
 
+**Status:** partly replaced by [A site's members, their leases, and one vector for each round](site-members-and-rounds.md).
+
 An expiry took a clone out of the topology and nothing else. It stayed a voter and a witness, vanished from the status, and could take its whole site with it.
 
 | Question | Answer | What else we considered |

@@ -1,5 +1,7 @@
 # Faults from our own records that stand
 
+**Status:** partly replaced by [Guesses count on all servers](shared-guesses.md).
+
 A model went through the faults of 0.4.0 that had been read or admitted, and had no test. Those that were fixed have pages in [bugs/](bugs/). These were not.
 A name in brackets is a [script](../testing/known-issues/README.md) that shows the fault on real servers. Without one, the fault was only read again.
 

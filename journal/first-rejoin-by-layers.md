@@ -1,5 +1,7 @@
 # The first rejoins by layers at full size
 
+**Status:** replaced by [A rejoin at the link's speed](rejoin-at-the-links-speed.md).
+
 The rig had 40M entries, 43M generated changes with uniform keys, and whatever its load had added since. Release 0.5.0 took 66 to 83 s for that, on another day and from one source with reads only.
 The two were not run in turns, because the disk holds one such cluster.
 

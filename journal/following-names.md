@@ -1,5 +1,7 @@
 # Following names
 
+**Status:** replaced by [Binding values to the entries that they name](bound-names.md).
+
 This page is about format 2, where a rename edits the values. Format 3 [binds them to their entries](bound-names.md) instead. The repair in memory that
 the last three sections describe was never released: it lost saved values, and was deleted. It is in commit `1c7b4b9`.
 

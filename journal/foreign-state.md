@@ -1,5 +1,7 @@
 # Other servers' bars take effect, or are refused
 
+**Status:** partly replaced by [Active Directory's attributes are views](active-directory-views.md).
+
 ## The problem
 Only the import read `userAccountControl` and its like. A later write of 514 succeeded, and the leaver went on signing in. An imported second factor was ignored.
 A policy with the class `pwdPolicy` took `pwdSafeModify`, and `nsAccountLock: yes` disabled nobody.

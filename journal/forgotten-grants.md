@@ -1,5 +1,7 @@
 # Two limits that we could not lift
 
+**Status:** replaced by [Voters that are lost, removed or forgetful](lost-voters.md).
+
 Neither was built; these are the arguments.
 
 ## Numbers after a revert that nothing detects

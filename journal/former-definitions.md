@@ -1,5 +1,7 @@
 # What a definition used to be
 
+**Status:** partly replaced by [Recording what an edit meant](what-an-edit-meant.md).
+
 Two things need the schema's past. A removal ends other spellings of its value only [if today's equality rule held when it was made](bugs/new-description-brings-back-a-deleted-value.md).
 A read rule must find an attribute that [another site has renamed](bugs/rule-misses-an-attribute-renamed-in-a-cut.md).
 

@@ -1,5 +1,7 @@
 # Healing in bulk
 
+**Status:** replaced by [Catching up by mounting a peer's layers](mounting-layers.md).
+
 ## The problem
 
 A serving server took a backlog by the live path, at about 105,000 changes a second. So 10M changes took 95 s, and promise 2's 60 s covered a cut of 35 minutes at peak.

@@ -1,5 +1,7 @@
 # History and undo
 
+**Status:** partly replaced by [The history in blocks](history-in-blocks.md) and [Undo by one rule](undo-by-one-rule.md).
+
 ## The problem
 
 A bad job changes 100,000 entries while good writes go on. `recover` puts back a backup's values, and so loses the good writes. The store keeps no old values, and a journal is trimmed.

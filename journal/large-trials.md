@@ -1,5 +1,7 @@
 # Running size, load and faults together
 
+**Status:** partly replaced by [A trial as steps that anyone can repeat](trial-steps.md).
+
 **Problem.** Size, load and faults had each been tried alone, and 320 servers not at all since acknowledgement changed. [Scale](../docs/scale.md) has the final runs.
 This is how we got there, and what the other runs showed.
 

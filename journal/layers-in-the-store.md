@@ -1,5 +1,7 @@
 # Layers as the store's upper levels
 
+**Status:** partly replaced by [A rejoin at the link's speed](rejoin-at-the-links-speed.md).
+
 ## The problem
 
 A server that was 43M changes behind took 66 to 83 s to save a write, where the link allows 12. Replay had a flat profile, and writing its tables alone took 25 s.

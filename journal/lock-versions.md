@@ -1,5 +1,7 @@
 # A lockout loses to a permanent lock
 
+**Status:** partly replaced by [A lockout is kept apart from the permanent lock](lockouts-apart.md).
+
 ## The problem
 `pwdAccountLockedTime` holds two things: the server's timed lockout, and the administrator's permanent lock, `000001010000Z`.
 In 0.3.0 the later write won. Two scripts showed what follows. A password change that was still hashing erased a

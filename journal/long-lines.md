@@ -1,5 +1,7 @@
 # WAN lines with a long round trip
 
+**Status:** partly replaced by [When a site saves alone](saving-alone.md).
+
 ## The problem
 
 The WAN link's timers were set for 40 ms. At 600 ms a site [stayed cut off for good](bugs/slower-route-keeps-a-site-cut-off-and-loses-writes.md), and

@@ -1,5 +1,7 @@
 # Long searches
 
+**Status:** partly replaced by [A large tree delete as one small change](hiding-a-tree.md).
+
 `bench wide` had no AND of common values, no unindexed search, no listing and no range. Adding them found gaps far worse than the ones
 that we knew. The figures are milliseconds through LDAP at 1M entries, with the server and the client on 4 reserved cores each of a busy
 machine: the median and range of three runs, taken in turn. "Before" is 00a0859 and "after" is d77fc39.

@@ -1,5 +1,7 @@
 # A witness list that only a clone kept
 
+**Status:** partly replaced by [The gate asks a group of the site](gate-asks-the-site.md).
+
 **Problem.** The simulator three times reported a new invocation ID in a plain restart, after a snapshot caught a witness
 list that a power cut then took from the disk. That was read as a false alarm and excused. Asking what happens if the
 server does *not* meet the clone gave a real history:

@@ -1,5 +1,7 @@
 # A minute behind, on a cold machine
 
+**Status:** partly replaced by [Layers as the store's upper levels](layers-in-the-store.md).
+
 ## The problem
 
 The commonest revert is a short one, and the target for it is 1.2 s from the start of the process to a saved add. With [packed blocks](packed-journal.md) and

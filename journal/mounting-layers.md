@@ -1,5 +1,7 @@
 # Catching up by mounting a peer's layers
 
+**Status:** partly replaced by [One transfer for layers and seeds](one-transfer.md).
+
 ## The problem
 
 Four hours behind at 40M entries, a reverted server saved a write after 66 to 83 s, against a floor of 12. The replay's profile was flat, and writing its output took 25 s by itself.

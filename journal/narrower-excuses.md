@@ -1,5 +1,7 @@
 # Narrower excuses in the simulator
 
+**Status:** replaced by [A site's members, their leases, and one vector for each round](site-members-and-rounds.md).
+
 The checkers excused more than the manual does.
 
 | Check | Before | Now |

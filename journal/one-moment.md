@@ -1,5 +1,7 @@
 # Reading a group at one moment
 
+**Status:** partly replaced by [Reads that do not wear out](wear.md).
+
 **Problem.** A membership is in the member's record, so a list, a member test or a filter with two names reads many records. A batch that came between two of those
 reads gave answers that were never true: both sides of a swap, neither, or members under two names of one unit.
 

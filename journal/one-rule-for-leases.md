@@ -1,5 +1,7 @@
 # One rule for leases
 
+**Status:** replaced by [A site's members, their leases, and one vector for each round](site-members-and-rounds.md).
+
 [Read leases](read-leases.md) had grown a special case for each failing seed, and tests then found four more stale answers with pauses and restarts alone.
 All had one shape: a server had concluded something about another, and the conclusion outlived its grounds.
 

@@ -1,5 +1,7 @@
 # Plain writes get a place among the conditional ones
 
+**Status:** replaced by [One order of writes](one-order-of-writes.md).
+
 ## Problem
 
 [The owner](one-owner.md) ordered conditional writes only among themselves.

@@ -1,5 +1,7 @@
 # A backlog as packed blocks
 
+**Status:** partly replaced by [Catching up by mounting a peer's layers](mounting-layers.md).
+
 ## Problem
 
 On separate machines with 1 Gbit/s links and 250 MiB/s disks, 0.3.0 took 102 s to replay 21.9M changes. A change took 129 bytes on the

@@ -1,5 +1,7 @@
 # One pinned certificate, BoringSSL, and a seed copy that corrupted files
 
+**Status:** partly replaced by [Taking trust away from a running cluster](rotating-the-secret.md) and [One transfer for layers and seeds](one-transfer.md).
+
 **Problem.** Peers need mutual TLS, a clone must join with no operator step, and all of it lies on
 the path from a revert to serving, in a cold JVM.
 

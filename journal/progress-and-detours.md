@@ -1,5 +1,7 @@
 # Cut off by progress, and detours
 
+**Status:** partly replaced by [When a site saves alone](saving-alone.md).
+
 ## The problem
 
 A site was cut off when one change had waited 650 ms. Photos on a line of 8 Mbit/s did that with nothing broken, and a revert then lost 152 of 152

@@ -1,5 +1,7 @@
 # Read leases within a site
 
+**Status:** replaced by [A site's members, their leases, and one vector for each round](site-members-and-rounds.md).
+
 ## The problem
 
 No stock client sends the session control. Through round-robin HAProxy over 23 servers of 0.3.0, 18,797 of 20,976 reads sent right after

@@ -1,5 +1,7 @@
 # Replay or copy, when a server is far behind
 
+**Status:** replaced by [Catching up by mounting a peer's layers](mounting-layers.md).
+
 ## Problem
 
 A server reverted by four hours at 3,000 writes/s is 43M changes behind on 40M entries, and should serve in 120 s. That is

@@ -1,5 +1,7 @@
 # Taking trust away from a running cluster
 
+**Status:** partly replaced by [A revert to before a removal gets the secret again](secret-after-a-revert.md).
+
 **Problem.** One key lay on every server. It let a server join, let an operator administer, and signed the
 certificates that clients trust. It could not be changed, so a removed server or an old image kept all three powers.
 

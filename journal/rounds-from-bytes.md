@@ -1,5 +1,7 @@
 # Making a round cheaper
 
+**Status:** replaced by [The cost of replaying a backlog into layers](replay-into-layers.md).
+
 ## The problem
 
 [Rounds of table files](bulk-rounds.md) left a long catch-up bound by the CPU. With a [backlog of the real mix](generated-backlog.md), 21.5M changes on 20M entries took 48, 54 and 51 s

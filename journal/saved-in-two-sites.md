@@ -1,5 +1,7 @@
 # Saved in two sites
 
+**Status:** partly replaced by [When a site saves alone](saving-alone.md).
+
 ## The problem
 
 Both witnesses sat in the writer's site. Reverting a site of five under load, with the WAN up, lost 48 acknowledged writes and brought

@@ -1,5 +1,7 @@
 # When a site saves alone
 
+**Status:** partly replaced by [Deputies: a remote witness without the voters](deputies.md).
+
 ## The problem
 
 One server's timer gave up the second site after 650 ms, and a heal gave it up until both backlogs had drained. The client got the same

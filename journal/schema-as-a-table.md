@@ -1,5 +1,7 @@
 # The built-in schema is a table in code, and names ignore added schema
 
+**Status:** partly replaced by [Names that one rule tells apart and another does not](names-and-rules.md).
+
 ## The problem
 Every start is on the path of the main number, the seconds from a revert to a saved write, and nothing
 can be decoded before the schema is loaded. We allowed it 30 ms. Every request also parses a DN or two.

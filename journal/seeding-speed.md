@@ -1,5 +1,7 @@
 # Seeding at the disk's speed
 
+**Status:** partly replaced by [One transfer for layers and seeds](one-transfer.md).
+
 ## The problem
 
 A server that is reverted by four hours copies a peer's files, so the copy's speed is the main number at full size. It ran at 310 MB/s, and the revert took 85.7 s.

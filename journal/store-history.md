@@ -1,5 +1,7 @@
 # One history of what each batch changed
 
+**Status:** partly replaced by [Reading a group at one moment](one-moment.md).
+
 **Problem.** A paged `(|(ou=icu)(ou=er))` missed a person who moved from one to the other. The plan had read the short `er` term at the
 start, and the janitor removed her `icu` key before the search got there. No single term was wrong. The same happens in any plan that
 reads two things at two times, and the [model test](store-model-test.md) showed a worse relative: a search whose index was dropped

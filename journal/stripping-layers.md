@@ -1,5 +1,7 @@
 # Old layers lose what newer ones beat
 
+**Status:** partly replaced by [A rejoin at the link's speed](rejoin-at-the-links-speed.md).
+
 ## The problem
 
 Four hours hold 21.5M password resets, of which 15.7M survive. One merged layer would hold only those. But layers stay small beside all that is newer, so that a server that is a little behind

@@ -1,5 +1,7 @@
 # Sweeping: latest values for a disk that is older than the journal
 
+**Status:** replaced by [Catching up by mounting a peer's layers](mounting-layers.md).
+
 ## The problem
 
 Servers are reverted weekly and the journal keeps six hours, so the usual revert was a copy of everything: 22 GB at 40M entries, and

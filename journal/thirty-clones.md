@@ -1,5 +1,7 @@
 # What thirty clones cost everyone else
 
+**Status:** partly replaced by [Catching up by mounting a peer's layers](mounting-layers.md).
+
 ## Problem
 
 Two misses had no cause. Among 320 servers under reverts, the worst WAN link carried each change 1.30 times. And with 30 clones on one

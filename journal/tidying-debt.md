@@ -1,5 +1,7 @@
 # Keeping up with the tidying debt
 
+**Status:** replaced by [Layers as the store's upper levels](layers-in-the-store.md).
+
 ## The problem
 
 [Blind writes](blind-writes.md) put work off, and our write rates never paid for it. A quarter of an hour after 21M writes on 20M entries, 17M were

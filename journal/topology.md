@@ -1,5 +1,7 @@
 # A topology with no election, and vectors that forget
 
+**Status:** partly replaced by [Linking sites by distance](sites-by-distance.md).
+
 ## Problem
 
 320 servers in 14 sites must get each change once over each WAN link, and route around a dead server in seconds, while

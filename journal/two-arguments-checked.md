@@ -1,5 +1,7 @@
 # Two losses that were said to have no fix
 
+**Status:** replaced by [One server makes all conditional writes](one-owner.md) and [The gate asks a group of the site](gate-asks-the-site.md).
+
 Both were checked on paper. Nothing was built for either.
 
 ## Increments on two servers lose some

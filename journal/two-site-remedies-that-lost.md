@@ -1,5 +1,7 @@
 # Two remedies for sites that were built, and lost
 
+**Status:** partly replaced by [When a site saves alone](saving-alone.md).
+
 Each passes the case that it was built for. Each also stops more service than the bug does, and fails fault tests that the project has.
 
 ## Any two servers of a split site save

@@ -1,5 +1,7 @@
 # Undo
 
+**Status:** partly replaced by [`recover` makes one plan](one-plan.md).
+
 ## The problem
 
 Deleting a unit of 4,000 users could not be undone. [Tombstones](tombstones.md) now keep their entries, but something had to choose among them.

@@ -1,5 +1,7 @@
 # Values that are written before their entries
 
+**Status:** partly replaced by [Recording what an edit meant](what-an-edit-meant.md).
+
 [Bound names](bound-names.md) left two faults in a value that waits for its entry. It went to [the winner of a conflict](bugs/later-namesake-takes-a-late-members-group.md), and
 [a removal in another form missed it](bugs/later-removal-loses-to-value-written-before-its-entry.md).
 

@@ -1,5 +1,7 @@
 # A reverted witness asks its wards
 
+**Status:** partly replaced by [The gate asks a group of the site](gate-asks-the-site.md).
+
 A young clone leans on older servers that do not lean on it. Such a witness could be reverted, and serve again without the second copy that it had confirmed.
 A revert of the clone then lost the write, though the two reverts came in turn.
 

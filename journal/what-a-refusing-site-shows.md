@@ -1,5 +1,7 @@
 # What a refusing site shows
 
+**Status:** replaced by [When a site saves alone](saving-alone.md).
+
 With `when-cut-off = refuse`, a cut catches some writes in flight. They got no success, but were shown, and could be lost with the site. Now they are held back.
 A server shows its journal in order, so whatever follows them is held back too. That forces five exceptions.
 

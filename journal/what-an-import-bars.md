@@ -1,5 +1,7 @@
 # What an import bars and hides
 
+**Status:** partly replaced by [What an import makes of policies, dynamic groups and repeated definitions](carrying-policies-over.md).
+
 ## The problem
 
 0.3.0 kept every attribute that it did not know, as plain text that any user could read. Five accounts, each barred in

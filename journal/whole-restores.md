@@ -1,5 +1,7 @@
 # Restoring the whole directory
 
+**Status:** partly replaced by [One time for the cluster, and none for restores](one-time.md).
+
 ## Problem
 
 A whole restore was the same backup unpacked on two servers. To the protocol that is two reverts, so any disk that had the later

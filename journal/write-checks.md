@@ -1,5 +1,7 @@
 # Checking writes without stalling the sequencer
 
+**Status:** partly replaced by [A large tree delete as one small change](hiding-a-tree.md).
+
 ## The problem
 One thread gives every write its USN, and a write must be checked against the shown entries plus the
 journal's unapplied tail. At 30,000 writes/s that thread has 33 µs a write for everything, replication

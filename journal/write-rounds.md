@@ -1,5 +1,7 @@
 # What a write costs its site
 
+**Status:** replaced by [A site's members, their leases, and one vector for each round](site-members-and-rounds.md).
+
 ## The problem
 
 With [two sites](saved-in-two-sites.md) of 23 servers 40 ms apart, write p99 was about 100 ms against a target of 60, and the cluster saved 13,300 writes a second against 30,000.
