@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options with their numbers, what went wrong, and why one was chosen. An entry
 describes the code as it was then, and its figures are of that time. The [manual](../README.md#manual) describes today's product.
 
-[bugs/](bugs/) has a page for each bug: who found it, how it showed, its cause, the fix and the test.
+[The bug notes](bugs/README.md) have a page for each bug: who found it, how it showed, its cause, the fix and the test.
 Release 0.1.0 is commit `00a0859`, 0.2.0 is `cc4b563`, 0.3.0 is `2e25cff`, 0.4.0 is `f2036d9`, 0.5.0 is `6a917e87`, 0.6.0 is `c6c84ed5`, and 0.7.0 is `0f2e2250`.
 
 To learn why the protocol is as it is, read the first two entries, and then those on [members](site-members-and-rounds.md), [the gate](gate-asks-the-site.md) and [saving alone](saving-alone.md).

@@ -14,7 +14,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has damaged data, and finds no server to repair it from."
-          action: Do not empty its disk. Follow "Damaged data" in the operating guide.
+          action: Do not empty its disk. Follow "Damaged data" in docs/outages.md.
       - alert: RatchetFoundDamage
         expr: increase(ratchet_damage_found_total[1d]) > 0
         labels: { severity: warning }

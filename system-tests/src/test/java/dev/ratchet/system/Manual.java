@@ -24,7 +24,7 @@ public final class Manual {
   /** The code block whose first line is a comment that ends with this file name. */
   public static String recipe(String file) throws IOException {
     Matcher block =
-        Pattern.compile("(?s)\n# \\S*" + file + "\n(.*?)```")
+        Pattern.compile("(?s)\n(?:#|//) \\S*" + file + "\n(.*?)```")
             .matcher(
                 Files.readString(Programs.ROOT.resolve("docs/clients.md"))
                     + Files.readString(Programs.ROOT.resolve("docs/discovery.md"))

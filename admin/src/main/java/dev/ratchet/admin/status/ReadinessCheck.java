@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * health check waits for nothing, and still gets its answer when the replica's thread hangs.
  */
 public final class ReadinessCheck {
-  static final String SLOW = "it is far slower than its mates";
+  static final String SLOW = "it is far slower than the rest of its site";
   private static final String STAYS_SLOW = SLOW + ", and stays so";
   private static final String FULL = "it is at max-connections";
   private static final String WARMING_UP = "warming up";

@@ -234,7 +234,7 @@ public final class Replicas {
           "It is at max-connections, and closes connections of its largest users. Mend those, or raise the limit.");
     }
     return obstacle.startsWith(ReadinessCheck.SLOW)
-        ? List.of("It is far slower than its mates, so /ready fails. Check its machine.")
+        ? List.of("It is far slower than the rest of its site, so /ready fails. Check its machine.")
         : List.of();
   }
 

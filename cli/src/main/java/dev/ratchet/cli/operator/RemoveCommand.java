@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "remove",
     description = {
-      "Declare dead servers gone, so that no gate or vote waits for them, and replace the cluster secret that they know.",
+      "Remove dead servers from the cluster, so that no other waits for them, and replace the cluster secret that they know.",
       "Writes that only they hold are given up. A waiting server that is cut off from the others"
           + " must be told itself (--server).",
       "A removed server stays out until you run readmit.",

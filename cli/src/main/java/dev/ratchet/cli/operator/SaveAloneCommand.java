@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "save-alone",
     description = {
-      "Let a site that is cut off, or is sending its backlog after a cut, save writes on its own servers.",
+      "Let a site that is cut off, or is sending its backlog after a partition, save writes on its own servers.",
       "Those writes are lost if the site is. The order ends when the backlog has crossed."
     })
 public final class SaveAloneCommand implements Callable<Integer> {
@@ -36,7 +36,7 @@ public final class SaveAloneCommand implements Callable<Integer> {
     }
     if (servers.stream().noneMatch(report -> report.answered() && report.reach().cutOff())) {
       throw new IllegalArgumentException(
-          "the site " + site + " is not cut off, and has no backlog from a cut");
+          "the site " + site + " is not cut off, and has no backlog from a partition");
     }
     for (ServerReport report : servers) {
       if (!report.answered()) {

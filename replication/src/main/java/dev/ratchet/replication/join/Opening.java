@@ -65,7 +65,7 @@ final class Opening {
   String nextStep() {
     return warmsUp
         ? "Warming up for a few seconds, while the site's other servers take the clients."
-        : "Waiting to become a member of its site, which needs most of the voters.";
+        : "Waiting to join the roster of its site, which needs most of the voters.";
   }
 
   /** Whether the run has passed its gate, and its port is still closed. */

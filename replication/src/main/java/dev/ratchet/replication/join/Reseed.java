@@ -94,12 +94,12 @@ public final class Reseed {
     return awaited.isEmpty()
         ? damage
             + ". Waiting for a sound server that holds all that this one had. If there is none,"
-            + " see Damaged data in the operating guide."
+            + " see Damaged data in docs/outages.md."
         : damage
             + ". Waiting for "
             + String.join(", ", awaited)
             + ", which may hold the only other copy of its last writes. Start or reconnect them, or"
-            + " declare gone any that will never return.";
+            + " remove any that will never return.";
   }
 
   /** Returns whether a repair was waiting for that word of an operator. */

@@ -67,7 +67,7 @@ final class SignInWrites {
 
   void check() throws Refusal {
     refuseIf(reachesProof(), "its password, keys or second factors");
-    refuseIf(reachesToken(), "its token");
+    refuseIf(reachesToken(), "its authenticator");
     refuseIf(reachesName(), "the names by which a certificate or a ticket finds it");
     refuseIf(
         new PolicyMoves(update, target, edits, guarded).reachGuarded(),

@@ -59,7 +59,7 @@ public final class Obstacles {
           "The account is dormant: it has not signed in for too long. A reset wakes it.";
       case LOST_NAME -> "The account has lost its name in a conflict.";
       case NO_TOKEN ->
-          "The account needs a one-time code, and has no token. A new password does not change that.";
+          "The account needs a one-time code, and has no authenticator. A new password does not change that.";
       case NO_PASSWORD ->
           all.contains(Bar.LOCKED_PASSWORD)
               ? "A tool has locked the password. A reset replaces it."

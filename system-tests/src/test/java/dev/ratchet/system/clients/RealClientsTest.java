@@ -119,6 +119,29 @@ class RealClientsTest {
         .isEqualTo("done\n");
   }
 
+  @ParameterizedTest
+  @CsvSource({"/usr/bin/python3, session.py, 555 0101", "node, session.mjs, 555 0102"})
+  void aSessionMovesToAnotherServer(String program, String file, String number, @TempDir Path work)
+      throws IOException {
+    if (program.equals("node")) {
+      Programs.run("npm", "install", "--prefix", work, "ldapts@8.2.0").ok();
+    }
+    Path script =
+        Files.writeString(
+            work.resolve(file),
+            recipe(file)
+                .replace("ldap1.fernwood.example", ldapsAddress("s0"))
+                .replace("ldap4.fernwood.example", ldapsAddress("s1"))
+                .replace("/etc/ssl/certs/ratchet-ca.crt", authority.toString())
+                .replace("555 0100", number));
+
+    assertThat(Programs.run(program, script).ok()).isEqualTo(number + "\n");
+  }
+
+  private static String ldapsAddress(String server) throws IOException {
+    return "localhost:" + cluster.lab().server(server).ports().ldaps().orElseThrow();
+  }
+
   @Test
   void springSecurityOverJndi() throws IOException {
     LdapContextSource source =
