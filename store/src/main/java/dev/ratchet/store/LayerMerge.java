@@ -65,7 +65,8 @@ final class LayerMerge {
     Path sharedFile = base.directory().resolve(name + LayerList.SUFFIX);
     Path datesFile = base.directory().resolve(name + ".dates" + LayerList.SUFFIX);
     try (LayerWriter shared = new LayerWriter(sharedFile, format);
-        LayerWriter dates = folded ? null : new LayerWriter(datesFile, format)) {
+        LayerWriter dates =
+            folded || areOfOneMount(place) ? null : new LayerWriter(datesFile, format)) {
       writeRows(shared, dates);
       Set<String> sections = new TreeSet<>(levels.getFirst().sections());
       levels.forEach(level -> sections.retainAll(level.sections()));
@@ -82,6 +83,16 @@ final class LayerMerge {
       Files.deleteIfExists(sharedFile);
       throw e;
     }
+  }
+
+  /** Their rows have no dates but the place's, and a read is spared a second file. */
+  private boolean areOfOneMount(LayerList.Place place) {
+    return place.afterUsn() < place.lastUsn()
+        && levels.stream()
+            .allMatch(level ->
+                level instanceof Layer layer
+                    && layer.isDatedAsOne()
+                    && layer.item.place().equals(place));
   }
 
   private static LayerList.Part finish(LayerWriter writer, Path file, ByteWriter head)

@@ -59,6 +59,11 @@ public final class Levels {
     return all.stream().filter(Layer.class::isInstance).map(Layer.class::cast);
   }
 
+  /** How many of the layers date each row by itself. */
+  public long datedLayers() {
+    return layers().filter(layer -> !layer.isDatedAsOne()).count();
+  }
+
   public long layerBytes() {
     return layers().mapToLong(Layer::bytes).sum();
   }

@@ -4,10 +4,14 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.state.AttributeState;
 import dev.ratchet.state.EntryState;
 import dev.ratchet.state.StateCodec;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
  * Takes out of a layer the values that newer layers beat, and the keys of the entries that they
@@ -81,12 +85,20 @@ public final class Strip {
   }
 
   LaterStates laterStates() {
-    List<RowFinder> finders = newer.stream().map(RowFinder::new).toList();
+    Queue<RowFinder> ahead = new PriorityQueue<>(Comparator.comparingLong(RowFinder::at));
+    newer.forEach(layer -> ahead.add(new RowFinder(layer)));
+    List<RowFinder> moved = new ArrayList<>();
     return id -> {
       byte[] later = Database.NONE;
-      for (RowFinder finder : finders) {
-        later = finder.moveTo(id) ? StateCodec.fold(later, finder.row().value()) : later;
+      while (ahead.peek() instanceof RowFinder finder && finder.at() <= id) {
+        moved.add(ahead.remove());
+        if (finder.moveTo(id)) {
+          byte[] row = finder.row().value();
+          later = later.length == 0 ? row : StateCodec.fold(later, row);
+        }
       }
+      ahead.addAll(moved);
+      moved.clear();
       return later;
     };
   }

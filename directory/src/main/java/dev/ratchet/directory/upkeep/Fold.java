@@ -33,7 +33,12 @@ final class Fold {
   /** Entries between two rests. After each rest the processor's caches are cold again. */
   private static final int SPELL_ENTRIES = 1024;
 
+  private static final int SPELL_KEYS = 4096;
+
   private static final int SPELL_BYTES = 1 << 20;
+
+  /** A delete leaves so many keys that are copied as they are. */
+  private static final int KEYS_A_CHANGE = 6;
 
   /** Lets the caller slow it down. */
   interface Rest {
@@ -46,6 +51,7 @@ final class Fold {
   private final BaseWriter writer;
   private final List<Layer> layers;
   private final Levels folding;
+  private long copiedKeys;
 
   Fold(PublishedState published, BaseWriter writer, List<Layer> layers) {
     this.published = published;
@@ -67,9 +73,10 @@ final class Fold {
           Family.INDEX,
           prefix,
           Keys.after(prefix),
-          (at, batch) -> batch.put(Family.INDEX, at.key(), Database.NONE));
+          (at, batch) -> batch.put(Family.INDEX, at.key(), Database.NONE),
+          rest);
     }
-    copy(Family.NAMES, Keys.namedMembers(0), Keys.number(-1), this::foldNamedMember);
+    copy(Family.NAMES, Keys.namedMembers(0), Keys.number(-1), this::foldNamedMember, rest);
     try (ExecutorService helper =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("store-fold-write").daemon().factory())) {
@@ -103,7 +110,11 @@ final class Fold {
   }
 
   private void copy(
-      Family family, byte[] from, byte[] to, BiConsumer<KeyValue, KeyValueBatch> writes) {
+      Family family,
+      byte[] from,
+      byte[] to,
+      BiConsumer<KeyValue, KeyValueBatch> writes,
+      Rest rest) {
     KeyValueBatch batch = new KeyValueBatch();
     folding.scan(
         family,
@@ -115,11 +126,22 @@ final class Fold {
             writer.copy(batch);
             batch.clear();
           }
+          if (++copiedKeys % SPELL_KEYS == 0) {
+            rest.after(0, changesCopied());
+          }
           return true;
         });
     if (batch.size() > 0) {
       writer.copy(batch);
     }
+  }
+
+  private long changes() {
+    return layers.getLast().lastUsn() - layers.getFirst().afterUsn();
+  }
+
+  private long changesCopied() {
+    return Math.min(copiedKeys / KEYS_A_CHANGE, changes() / 2);
   }
 
   private void foldNamedMember(KeyValue at, KeyValueBatch batch) {
@@ -181,7 +203,7 @@ final class Fold {
     private final Executor helper;
     private final Rest rest;
     private final long rows = layers.stream().mapToLong(Layer::rowCount).sum();
-    private final long changes = layers.getLast().lastUsn() - layers.getFirst().afterUsn();
+    private final long copied = changesCopied();
     private final List<FoldedEntry> waiting = new ArrayList<>();
     private long waitingBytes;
     private long done;
@@ -207,7 +229,7 @@ final class Fold {
       while (!waiting.isEmpty()) {
         BaseWriter.Spell spell = read(waiting, rows < MANY_ROWS);
         waiting.subList(0, spell.work().size()).clear();
-        rest.after(PublishedState.await(writing), changes * done / rows);
+        rest.after(PublishedState.await(writing), copied + (changes() - copied) * done / rows);
         done += spell.work().size();
         writing = CompletableFuture.supplyAsync(() -> writer.write(spell), helper);
       }

@@ -6,6 +6,7 @@ import dev.ratchet.store.Family;
 import dev.ratchet.store.HeldLayers;
 import dev.ratchet.store.Layer;
 import dev.ratchet.store.LayerStack;
+import dev.ratchet.store.Levels;
 import dev.ratchet.store.StoreCheck;
 import dev.ratchet.store.StoreClosedException;
 import dev.ratchet.store.StoreSettings;
@@ -13,6 +14,7 @@ import dev.ratchet.store.Strip;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,7 +38,7 @@ final class LayerUpkeep {
    */
   private static final int PORTION_BYTES_A_POLLED_ENTRY = 64;
 
-  /** Every read suffers from more layers, so merging them goes before stripping. */
+  /** Every read suffers from more layers, so merging them goes before stripping single ones. */
   private static final int MANY_LAYERS = 32;
 
   private final PublishedState published;
@@ -63,18 +65,39 @@ final class LayerUpkeep {
     return stack.depth() > MANY_LAYERS;
   }
 
-  /** Merges the newest run that is due and has a wanted size. Returns its bytes, or 0. */
+  /** How many of the layers were sealed or replayed here, and not fetched. */
+  long madeHere() {
+    return published.store().database().above(Levels::datedLayers);
+  }
+
+  synchronized boolean areBeingMerged() {
+    return !claims.isEmpty() || isMergeDue(_ -> true);
+  }
+
+  boolean isMergeDue(LongPredicate wantedBytes) {
+    long room = roomToRewrite();
+    synchronized (this) {
+      try (HeldLayers run = stack.hold(all -> dueRun(all, wantedBytes, room))) {
+        return !run.layers().isEmpty();
+      }
+    }
+  }
+
+  /** Merges the longest run that is due and has a wanted size. Returns its bytes, or 0. */
   long merge(LongPredicate wantedBytes, Runnable rest) {
     long room = roomToRewrite();
-    HeldLayers run =
-        claim(all ->
-            Tiers.due(all.stream().map(this::sizeOf).toList()).stream()
-                .filter(due -> due.bytes() <= room && wantedBytes.test(due.bytes()))
-                .findFirst()
-                .map(due -> all.subList(due.from(), due.to()))
-                .orElse(List.of()));
+    HeldLayers run = claim(all -> dueRun(all, wantedBytes, room));
     work(run, layers -> rewrite(layers, rest));
     return run.layers().stream().mapToLong(Layer::bytes).sum();
+  }
+
+  private List<Layer> dueRun(List<Layer> all, LongPredicate wantedBytes, long room) {
+    long left = Math.min(room, 2 * room - claimedBytes());
+    return Tiers.due(all.stream().map(this::sizeOf).toList()).stream()
+        .filter(due -> due.bytes() <= left && wantedBytes.test(due.bytes()))
+        .max(Comparator.comparingInt(due -> due.to() - due.from()))
+        .map(due -> all.subList(due.from(), due.to()))
+        .orElse(List.of());
   }
 
   /**
@@ -109,7 +132,10 @@ final class LayerUpkeep {
     return complete;
   }
 
-  /** The old files stay until the new ones are whole, and must not take the journal's last room. */
+  /**
+   * The old files stay until the new ones are whole, and must not take the journal's last room. All
+   * merges together may take twice this.
+   */
   private long roomToRewrite() {
     return stack.folder().freeBytes() / 4;
   }
@@ -117,18 +143,20 @@ final class LayerUpkeep {
   /** Returns the bytes that are left of the run. */
   private long rewrite(List<Layer> run, Runnable rest) {
     long commonUsn = published.commonUsn.getAsLong();
-    long runEnd = run.getLast().lastUsn();
     long[] bytes = {run.getFirst().bytes()};
+    // By their order, since the layers of one mount all end at one USN.
     try (HeldLayers newer =
         stack.hold(all ->
             all.stream()
-                .filter(layer -> layer.lastUsn() > runEnd && layer.lastUsn() <= commonUsn)
+                .dropWhile(layer -> !layer.equals(run.getLast()))
+                .skip(1)
+                .filter(layer -> layer.lastUsn() <= commonUsn && !layer.standsForOldLog())
                 .toList())) {
       suspecting(
           newer.layers(),
           () -> {
             Strip strip = Strip.of(run, newer.layers());
-            if (!areMany() && strip.isWorthwhileFor(run)) {
+            if ((run.size() > 1 || !areMany()) && strip.isWorthwhileFor(run)) {
               bytes[0] = stack.merge(run, commonUsn, strip, rest);
             } else if (run.size() > 1) {
               bytes[0] = stack.merge(run, commonUsn, Strip.NONE, rest);
@@ -201,6 +229,10 @@ final class LayerUpkeep {
   private boolean mayMergeAcross(long usn) {
     return claims.stream()
         .anyMatch(run -> run.getFirst().lastUsn() <= usn && run.getLast().lastUsn() > usn);
+  }
+
+  private long claimedBytes() {
+    return claims.stream().flatMap(List::stream).mapToLong(Layer::bytes).sum();
   }
 
   private boolean isClaimed(Layer layer) {

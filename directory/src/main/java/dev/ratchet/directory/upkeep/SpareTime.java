@@ -3,6 +3,8 @@ package dev.ratchet.directory.upkeep;
 import dev.ratchet.platform.IdleCores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares out the processor time that clients and the machine's other programs leave over. Upkeep
  * rests, and does not lower its priority, so no request waits for a thread that has lost its core.
+ * Other servers fetch less from merged layers, so rewrites come before the fold.
  */
 final class SpareTime {
-  /** Other servers fetch less from merged layers, so those come first. */
-  enum Job {
-    REWRITE,
-    FOLD
-  }
-
   /** Of a core, on a machine that has nothing to spare. */
   static final double LEAST_SHARE = 0.1;
 
@@ -31,9 +28,11 @@ final class SpareTime {
   /** The cores that stay idle, so that a request finds one at once. */
   private final double reserve;
 
+  /** When each rewrite last asked for its rest. One that has not for a while is asleep or over. */
+  private final Map<Object, Long> rewrites = new HashMap<>();
+
   private double allowedCores = 1;
   private long reviewedNanos;
-  private long rewroteNanos;
 
   SpareTime() {
     this(new Meter(), Runtime.getRuntime().availableProcessors(), System.nanoTime());
@@ -44,19 +43,35 @@ final class SpareTime {
     this.idleCores = idleCores;
     reserve = Math.min(1, cores / 4.0);
     reviewedNanos = nowNanos;
-    rewroteNanos = nowNanos - 4 * REVIEW_NANOS;
   }
 
-  /** Rest for each unit of work. A job asks after each spell. */
-  synchronized double rest(Job job, long nowNanos) {
+  /**
+   * Rest for each unit of work. A rewrite asks after each spell.
+   *
+   * @param leastCores what all rewrites get together, whatever clients leave
+   */
+  synchronized double restOf(Object rewrite, double leastCores, long nowNanos) {
+    rewrites.put(rewrite, nowNanos);
+    return restAt(Math.max(cores(nowNanos), leastCores) / rewrites.size());
+  }
+
+  synchronized double restOfFold(long nowNanos) {
+    return restAt(cores(nowNanos) - rewrites.size());
+  }
+
+  private static double restAt(double share) {
+    return 1 / Math.clamp(share, LEAST_SHARE, 1) - 1;
+  }
+
+  /** What upkeep may take now. It is at most two more than the rewrites can use. */
+  synchronized double cores(long nowNanos) {
     if (nowNanos - reviewedNanos >= REVIEW_NANOS) {
       reviewedNanos = nowNanos;
+      rewrites.values().removeIf(asked -> nowNanos - asked >= 4 * REVIEW_NANOS);
       double more = GAIN * (idleCores.getAsDouble() - reserve);
-      allowedCores = Math.clamp(allowedCores + more, 0, Job.values().length);
+      allowedCores = Math.clamp(allowedCores + more, 0, rewrites.size() + 2);
     }
-    rewroteNanos = job == Job.REWRITE ? nowNanos : rewroteNanos;
-    boolean comesSecond = job == Job.FOLD && nowNanos - rewroteNanos < 4 * REVIEW_NANOS;
-    return 1 / Math.clamp(allowedCores - (comesSecond ? 1 : 0), LEAST_SHARE, 1) - 1;
+    return allowedCores;
   }
 
   /** Begins at the first review, so that a start does not wait for it. */

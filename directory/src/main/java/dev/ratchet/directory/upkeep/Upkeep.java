@@ -8,6 +8,7 @@ import dev.ratchet.store.LevelShape;
 import dev.ratchet.store.StoreClosedException;
 import dev.ratchet.store.StoreSettings;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,14 +36,14 @@ public final class Upkeep implements AutoCloseable {
 
   private static final long ENTRIES_A_CHANGE_IN_A_FLOOD = 1;
 
-  /** Before it serves, a store spends its cores on merging only above so many layers. */
+  /** Before it serves, a store merges only once it has made so many layers itself. */
   private static final int MAX_LAYERS_IN_CATCH_UP = 48;
 
   /** Merges up to this size keep the layers few, and never rest. */
   private static final long NEW_BYTES = 2 * Tiers.SMALL_BYTES;
 
   /** Many layers make every request dearer, so clients would never leave the time to merge them. */
-  private static final int MOST_REST_AMONG_MANY = 1;
+  private static final double LEAST_CORES_AMONG_MANY = 0.5;
 
   private static final Duration STRIP_INTERVAL = Duration.ofSeconds(30);
 
@@ -54,9 +55,14 @@ public final class Upkeep implements AutoCloseable {
   private final IndexBuilder builder;
   private final Compacting compacting;
   private final SpareTime spare = new SpareTime();
+  private final LargeMerges largeMerges;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicBoolean serving = new AtomicBoolean();
   private final long cacheBytes;
+
+  /** Not in the first seconds of serving, which belong to the first clients and the compiler. */
+  private volatile boolean settled;
+
   private long nextReviewNanos;
   private long usnAtReview;
   private boolean lull;
@@ -69,6 +75,7 @@ public final class Upkeep implements AutoCloseable {
     layers = new LayerUpkeep(published, settings);
     builder = new IndexBuilder(published, layers);
     compacting = new Compacting(published);
+    largeMerges = new LargeMerges(settings, () -> spare.cores(System.nanoTime()));
     Flusher flusher = new Flusher(published);
     repeat(
         "store-flush",
@@ -81,8 +88,8 @@ public final class Upkeep implements AutoCloseable {
     // A server may need that room before it can serve.
     repeat("store-drop", REVIEW_INTERVAL, layers::dropOldLayers);
     // A large merge takes minutes, and must not let the small layers pile up.
-    repeat("store-merge-new", TICK, () -> mergeIfDue(bytes -> bytes <= NEW_BYTES, () -> {}));
-    repeat("store-merge-old", TICK, () -> mergeIfDue(bytes -> bytes > NEW_BYTES, inSpareTime()));
+    repeat("store-merge-new", TICK, this::mergeNewIfDue);
+    repeat("store-merge-old", TICK, this::mergeOldIfDue);
   }
 
   /** Starts the work that a catch-up should not have to share its cores with. */
@@ -90,6 +97,8 @@ public final class Upkeep implements AutoCloseable {
     if (serving.compareAndSet(false, true)) {
       nextReviewNanos = System.nanoTime() + REVIEW_INTERVAL.toNanos();
       usnAtReview = published.appliedUsn();
+      CompletableFuture.delayedExecutor(REVIEW_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+          .execute(() -> settled = true);
       repeat("store-fold", TICK, this::foldIfDue);
       repeat("store-strip", STRIP_INTERVAL, this::stripIfChanged);
 
@@ -111,12 +120,27 @@ public final class Upkeep implements AutoCloseable {
     }
   }
 
-  private void mergeIfDue(LongPredicate wantedBytes, Runnable rest) {
-    if ((serving.get() && !Chores.arePutOff())
-        || published.layers().depth() > MAX_LAYERS_IN_CATCH_UP) {
-      Pace pace = new Pace(0);
-      pace.rest(0, FoldingPace.leastNanos(layers.merge(wantedBytes, rest)));
+  private boolean mayMerge() {
+    return (settled && !Chores.arePutOff()) || layers.madeHere() > MAX_LAYERS_IN_CATCH_UP;
+  }
+
+  private void mergeNewIfDue() {
+    if (mayMerge()) {
+      merge(bytes -> bytes <= NEW_BYTES, () -> {});
     }
+  }
+
+  private void mergeOldIfDue() {
+    largeMerges.forgetEnded();
+    LongPredicate large = bytes -> bytes > NEW_BYTES;
+    if (mayMerge() && layers.isMergeDue(large)) {
+      largeMerges.startIfRoom(() -> merge(large, inSpareTime()));
+    }
+  }
+
+  private void merge(LongPredicate wantedBytes, Runnable rest) {
+    Pace pace = new Pace(0);
+    pace.rest(0, FoldingPace.leastNanos(layers.merge(wantedBytes, rest)));
   }
 
   /**
@@ -126,8 +150,8 @@ public final class Upkeep implements AutoCloseable {
   private Runnable inSpareTime() {
     Pace pace = new Pace(0, this::sleep);
     return () -> {
-      double rest = spare.rest(SpareTime.Job.REWRITE, System.nanoTime());
-      pace.rest(layers.areMany() ? Math.min(rest, MOST_REST_AMONG_MANY) : rest, 0);
+      double leastCores = layers.areMany() ? LEAST_CORES_AMONG_MANY : 0;
+      pace.rest(spare.restOf(pace, leastCores, System.nanoTime()), 0);
     };
   }
 
@@ -174,6 +198,10 @@ public final class Upkeep implements AutoCloseable {
       nextReviewNanos = System.nanoTime() + REVIEW_INTERVAL.toNanos();
       layers.purgeTombstones();
     }
+    // Merged layers have a third less to fold.
+    if (!settled || (layers.areMany() && layers.areBeingMerged())) {
+      return;
+    }
     long backlog = published.appliedUsn() - published.layers().baseUsn();
     boolean flood = compacting.shape() == LevelShape.FLOOD;
     if (lull
@@ -188,7 +216,7 @@ public final class Upkeep implements AutoCloseable {
                   paid,
                   published.clientChanges() - before,
                   published.isDraining(),
-                  spare.rest(SpareTime.Job.FOLD, System.nanoTime())),
+                  spare.restOfFold(System.nanoTime())),
               FoldingPace.leastNanos(bytes)));
     }
   }

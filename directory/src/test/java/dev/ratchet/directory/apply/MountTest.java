@@ -23,7 +23,9 @@ import dev.ratchet.state.change.Name;
 import dev.ratchet.state.change.Op;
 import dev.ratchet.state.change.Payload;
 import dev.ratchet.store.EntryEvent;
+import dev.ratchet.store.HeldLayers;
 import dev.ratchet.store.Keys;
+import dev.ratchet.store.Layer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,6 +89,30 @@ class MountTest {
     store.directory.tidy();
     assertThat(store.directory.get(NEW)).isNull();
     assertThat(Tombstones.since(store.directory.published(), 0)).isEmpty();
+  }
+
+  @Test
+  void theLayersOfOneMountStripEachOtherAndKeepItsDate() throws IOException {
+    for (int version = 2000; version < 2002; version++) {
+      byte[] payload = Payload.encode(List.of(modify(ann, set("sn", "v" + version))));
+      Stamp stamp = new Stamp(version, version, new RunId(7, version), 1);
+      source.apply(List.of(new Change(stamp, 0, false, payload)));
+      source.directory.flush();
+    }
+    mountAll();
+    store.directory.flush();
+    long usn = store.directory.appliedUsn();
+
+    store.directory.upkeep().mergeLayers();
+
+    try (HeldLayers held = store.directory.published().layers().hold(all -> all)) {
+      assertThat(held.layers().subList(0, 2))
+          .allMatch(Layer::isDatedAsOne)
+          .extracting(Layer::rowCount)
+          .containsExactly(0L, 1L);
+    }
+    assertThat(store.values(ANN, "sn")).containsExactly("v2001");
+    assertThat(store.search("(uSNChanged>=" + usn + ")")).contains(ANN);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.ratchet.directory.upkeep;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A machine of four cores, on simulated time. */
@@ -43,13 +44,36 @@ class SpareTimeTest {
     assertThat(fold).isCloseTo(0.3, within(0.05));
   }
 
+  @Test
+  void rewritesShareWhatIsSpareAndWhatTheyGetAtLeast() {
+    clients = 1.5;
+    assertThat(runThreeRewrites()).isCloseTo(1.5, within(0.05));
+
+    clients = 0;
+    assertThat(runThreeRewrites()).isCloseTo(3, within(0.05));
+
+    clients = 4;
+    assertThat(runThreeRewrites()).isCloseTo(0.5, within(0.001));
+  }
+
+  private double runThreeRewrites() {
+    for (int step = 0; step < 160; step++) {
+      nanos += STEP_NANOS;
+      rewrite =
+          Stream.of("a", "b", "c")
+              .mapToDouble(each -> 1 / (1 + spare.restOf(each, 0.5, nanos)))
+              .sum();
+    }
+    return rewrite;
+  }
+
   /** For four seconds. */
   private void run(double clientCores, boolean rewriting) {
     clients = clientCores;
     for (int step = 0; step < 80; step++) {
       nanos += STEP_NANOS;
-      rewrite = rewriting ? 1 / (1 + spare.rest(SpareTime.Job.REWRITE, nanos)) : 0;
-      fold = 1 / (1 + spare.rest(SpareTime.Job.FOLD, nanos));
+      rewrite = rewriting ? 1 / (1 + spare.restOf(this, 0, nanos)) : 0;
+      fold = 1 / (1 + spare.restOfFold(nanos));
     }
   }
 }
