@@ -9,6 +9,7 @@ import dev.ratchet.store.StoreCheck;
 import dev.ratchet.store.StoreClosedException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -153,19 +155,41 @@ public final class LayerExchange {
     }
   }
 
-  /** Makes the files' names durable, and does the slow part of their mount. It changes nothing. */
+  /**
+   * Makes the files' names durable, and does the slow part of their mount. It changes nothing. If
+   * the first of the layers were prepared by themselves, it takes that work over.
+   */
   public synchronized CompletableFuture<?> prepare(List<Incoming> layers) {
+    if (prepared.get(layers) instanceof CompletableFuture<Mount> same
+        && !same.isCompletedExceptionally()) {
+      return same;
+    }
     try {
-      return prepared.compute(
-          List.copyOf(layers),
-          (_, earlier) ->
-              earlier != null && !earlier.isCompletedExceptionally()
-                  ? earlier
-                  : CompletableFuture.supplyAsync(
-                      () -> complete(takeArriving(layers, bytesOf(layers))), preparer));
+      Supplier<ArrivingMount> begun = takeBegun(layers);
+      CompletableFuture<Mount> mount =
+          CompletableFuture.supplyAsync(() -> complete(begun.get()), preparer);
+      prepared.put(List.copyOf(layers), mount);
+      return mount;
     } catch (StoreClosedException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  /** The result is for the preparer's thread, which has ended any earlier preparation by then. */
+  private Supplier<ArrivingMount> takeBegun(List<Incoming> layers) {
+    for (List<Incoming> first : prepared.keySet()) {
+      if (Collections.indexOfSubList(layers, first) == 0
+          && prepared.remove(first) instanceof CompletableFuture<Mount> earlier
+          && !earlier.isCompletedExceptionally()) {
+        expected = List.copyOf(layers);
+        List<Incoming> rest = List.copyOf(layers.subList(first.size(), layers.size()));
+        return () -> {
+          endArriving();
+          return new ArrivingMount(rest, PublishedState.await(earlier), stack.folder());
+        };
+      }
+    }
+    return () -> takeArriving(layers, bytesOf(layers));
   }
 
   private long bytesOf(List<Incoming> layers) {
@@ -257,7 +281,7 @@ public final class LayerExchange {
     }
   }
 
-  void close() {
+  synchronized void close() {
     preparer.closeAfter(this::endArriving);
     endPreparations();
   }

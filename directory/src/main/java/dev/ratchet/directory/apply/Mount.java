@@ -61,11 +61,13 @@ final class Mount implements AutoCloseable {
   void add(Layer layer) {
     layers.add(layer);
     survey.add(layer);
+    overtaking.handOverAgain();
   }
 
   /** Does beside the writer the reads that {@link #commit} would otherwise keep it waiting for. */
   void prepare() {
     completeSurvey();
+    unbar();
     if (committer.serving && layers.stream().mapToLong(Layer::rowCount).sum() <= MAX_ROWS_BARRED) {
       barredIndexes = published.catalog().indexes();
       barred = store.bar(survey.incoming());
@@ -199,9 +201,14 @@ final class Mount implements AutoCloseable {
   @Override
   public void close() {
     endSurvey();
+    unbar();
+    layers.forEach(Layer::release);
+  }
+
+  private void unbar() {
     if (barred != null) {
       store.unbar(barred);
+      barred = null;
     }
-    layers.forEach(Layer::release);
   }
 }

@@ -11,6 +11,7 @@ final class Overtaking {
 
   private final List<byte[]> names = new ArrayList<>();
   private final Ids leaving = new Ids();
+  private int handedNames;
   private boolean complete = true;
 
   synchronized void add(EncodedChanges changes) {
@@ -21,17 +22,22 @@ final class Overtaking {
     }
   }
 
-  /** Has the survey check the notes so far, and forgets them. */
+  /** Has the survey check the notes that it has not had. */
   void handTo(MountSurvey survey) {
     List<byte[]> claimed;
     long[] left;
     synchronized (this) {
-      claimed = List.copyOf(names);
+      claimed = List.copyOf(names.subList(handedNames, names.size()));
       left = leaving.sorted();
-      names.clear();
+      handedNames = names.size();
       leaving.clear();
     }
     survey.check(claimed, left);
+  }
+
+  /** A further layer may claim any of the names, and is checked only against older ones. */
+  synchronized void handOverAgain() {
+    handedNames = 0;
   }
 
   synchronized void loseTrack() {

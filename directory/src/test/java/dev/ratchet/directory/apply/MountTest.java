@@ -31,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -194,6 +195,26 @@ class MountTest {
     store.directory.layers().mount(layers, 2, 2).join();
     assertThat(store.directory.get(NEW).conflicted()).isTrue();
     assertThat(store.search("cn=LostAndFound,dc=x", Scope.ONE, "(uid=child)")).hasSize(1);
+  }
+
+  @Test
+  void furtherLayersMeetTheNamesThatOvertookThePreparationOfTheFirst() throws IOException {
+    source.apply(List.of(change(2000, add(Fixture.id(2), unit, "uid=first"))));
+    var first = Transfers.fetch(source.directory, _ -> 0, store.directory);
+    store.directory.serving();
+    store.directory.layers().prepare(first).join();
+    store.apply(List.of(change(3000, add(Fixture.id(3), unit, "uid=twin"))));
+    var all = new ArrayList<>(first);
+    source.apply(List.of(change(2001, add(Fixture.id(4), unit, "uid=second"))));
+    all.addAll(Transfers.fetch(source.directory, _ -> 2000, store.directory));
+    store.directory.layers().prepare(all).join();
+    source.apply(List.of(change(2002, add(NEW, unit, "uid=twin"))));
+    all.addAll(Transfers.fetch(source.directory, _ -> 2001, store.directory));
+    store.directory.layers().prepare(all).join();
+
+    store.directory.layers().mount(all, 2, 4).join();
+    assertThat(store.search("(|(uid=first)(uid=second))")).hasSize(2);
+    assertThat(store.directory.get(NEW).conflicted()).isTrue();
   }
 
   @Test

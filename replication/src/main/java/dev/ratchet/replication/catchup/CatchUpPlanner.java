@@ -89,7 +89,7 @@ public final class CatchUpPlanner {
     }
   }
 
-  /** The end of a {@link Layers#fetch}. */
+  /** The end of {@link Layers#ready}, or of a fetch that has failed. */
   public void fetched(long ticket, Layers.@Nullable Failure failure) {
     if (self.beginEvent()) {
       fetch.fetched(ticket, failure);

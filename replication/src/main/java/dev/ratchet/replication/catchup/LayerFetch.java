@@ -22,11 +22,11 @@ import dev.ratchet.replication.wire.Message.LayerRelease;
 import dev.ratchet.replication.wire.Message.LayerReply;
 import dev.ratchet.replication.wire.Message.LayersBusy;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * applied. Nothing is promised before the journal has it, so a fetch can be dropped at any time.
  */
 final class LayerFetch {
-  private static final long BUSY_MILLIS = 200;
+  static final long BUSY_MILLIS = 200;
 
   /** How long a source may take to answer, or to send more of a file that it has. */
   private static final long PATIENCE_MILLIS = 10_000;
@@ -61,7 +61,7 @@ final class LayerFetch {
    *
    * @param onTrial it gives way to a replay if the line proves slow
    */
-  private record Taken(Peer from, LayerOffer offer, Mount gain, long beganAt, boolean onTrial) {}
+  record Taken(Peer from, LayerOffer offer, Mount gain, long beganAt, boolean onTrial) {}
 
   private record Unapplied(LayerOffer offer, long lastUsn) {}
 
@@ -85,7 +85,13 @@ final class LayerFetch {
   private @Nullable String lackOfRoom;
   private long lackOfRoomUntil;
 
-  /** Present once the store is ready for what was taken. */
+  /** Present once the files have arrived. */
+  private @Nullable TopUp topUp;
+
+  /** Whether the store is ready for all that has arrived. */
+  private boolean readied;
+
+  /** Present while this server waits only for its mates. */
   private @Nullable MountBarrier barrier;
 
   /** Present until the files have arrived. */
@@ -96,6 +102,7 @@ final class LayerFetch {
 
   private boolean outrun;
 
+  private long lastTicket;
   private long question;
   private long patientUntil;
   private long mountedAt;
@@ -142,7 +149,8 @@ final class LayerFetch {
   void ask(Peer peer) {
     source = peer;
     patientUntil = self.now() + PATIENCE_MILLIS;
-    peer.send(new LayerAsk(++question, vector.headsSince(0)));
+    question = ++lastTicket;
+    peer.send(new LayerAsk(question, vector.headsSince(0)));
     if (!peer.isLocal()) {
       // The other site's writes may be waiting for this backlog to cross.
       layers.dial(peer.address());
@@ -150,7 +158,9 @@ final class LayerFetch {
   }
 
   void received(Peer peer, LayersBusy busy) {
-    if (peer.equals(source) && busy.question() == question) {
+    if (topUp != null) {
+      topUp.received(peer, busy);
+    } else if (peer.equals(source) && busy.question() == question) {
       end();
       peer.inbound().postpone(self.now() + BUSY_MILLIS);
       if (!busy.borrower().isEmpty()) {
@@ -164,6 +174,9 @@ final class LayerFetch {
   }
 
   void received(Peer peer, LayerReply reply) {
+    if (topUp != null) {
+      topUp.received(peer, reply);
+    }
     if (!peer.equals(source) || reply.question() != question) {
       return;
     }
@@ -221,8 +234,7 @@ final class LayerFetch {
     return !self.isServing()
         && !site.isReady(peer)
         && reply.offer() instanceof LayerOffer whole
-        && whole.layers().stream().mapToLong(layer -> layer.file().bytes()).sum()
-            > LONG_FETCH_FACTOR * gain.bytes();
+        && whole.bytes() > LONG_FETCH_FACTOR * gain.bytes();
   }
 
   /** A layer comes whole, so a WAN may mostly carry what is held, where a replay would not. */
@@ -242,21 +254,27 @@ final class LayerFetch {
 
   /** From here on the source may fail, or supply another. */
   void arrived(long ticket) {
-    if (ticket == question) {
+    if (ticket == question && taken != null) {
       pace = null;
       release();
+      topUp = new TopUp(self, log, peers, layers, site, supply, () -> ++lastTicket, taken);
+    } else if (topUp == null || !topUp.arrived(ticket)) {
+      return;
     }
+    question = ticket;
+    readied = false;
+    layers.ready(ticket, topUp.gain().layers());
   }
 
   void fetched(long ticket, Layers.@Nullable Failure failure) {
     if (ticket != question || taken == null) {
-      return;
-    }
-    if (failure == null) {
+      if (topUp != null) {
+        topUp.failed(ticket);
+      }
+    } else if (failure == null) {
       failures.clear();
       sources.forgive();
-      MemberLists members = log.ledger().siteLists().of(self.settings().site());
-      barrier = new MountBarrier(self, peers, site, members, self.now() - taken.beganAt);
+      readied = true;
     } else if (failure.lacksRoom()) {
       lackOfRoom = "No room to fetch the latest values: " + failure.cause() + ". Free some space.";
       lackOfRoomUntil = self.now() + 2 * SHUNNED_MILLIS;
@@ -300,8 +318,11 @@ final class LayerFetch {
     if (pace != null) {
       pace.measure(layers.intake());
     }
+    if (taken != null && topUp != null) {
+      awaitSite(taken, topUp);
+    }
     outrun = taken != null && barrier == null && self.isServing() && (outrun || isOutrun(taken));
-    if (taken != null && taken.gain.isCoveredBy(vector::head)) {
+    if (taken != null && (topUp == null ? taken.gain : topUp.gain()).isCoveredBy(vector::head)) {
       end();
     } else if (source != null) {
       // Keeps the link from being closed as idle. On a slow line the files hold up its pulses.
@@ -321,26 +342,40 @@ final class LayerFetch {
         turnToReplay(source);
         end();
       }
-    } else if (taken != null && barrier != null && self.disk().hasRoom() && barrier.isOpen()) {
-      mount(taken);
+    } else if (taken != null
+        && topUp != null
+        && barrier != null
+        && self.disk().hasRoom()
+        && barrier.isOpen()) {
+      mount(topUp.whole(), topUp.gain(), taken.beganAt);
     }
     log.setAwaitsLayers(taken != null);
+  }
+
+  private void awaitSite(Taken fetch, TopUp more) {
+    MemberLists members = log.ledger().siteLists().of(self.settings().site());
+    more.advance(readied, members.hasQuorum(site.waiting()));
+    if (!readied || more.isPending()) {
+      barrier = null;
+    } else if (barrier == null) {
+      barrier = new MountBarrier(self, peers, site, members, fetch.beganAt);
+      awaitedAt = NEVER;
+    }
   }
 
   /**
    * Streams may have brought some of it meanwhile. The files stay those that the store has readied.
    */
-  private void mount(Taken fetched) {
-    Mount mount = fetched.offer.mountOn(vector::countedHead);
+  private void mount(LayerOffer offer, Mount gain, long beganAt) {
+    Mount mount = offer.mountOn(vector::countedHead);
     end();
-    if (mount == null
-        || !log.mount(new Mount(fetched.gain.layers(), mount.ranges(), mount.controls()))) {
+    if (mount == null || !log.mount(new Mount(gain.layers(), mount.ranges(), mount.controls()))) {
       return;
     }
     mountedAt = self.now();
     mountedChanges = mount.count();
-    log.raise(fetched.offer.end());
-    unapplied.add(new Unapplied(fetched.offer, log.lastUsn()));
+    log.raise(offer.end());
+    unapplied.add(new Unapplied(offer, log.lastUsn()));
     if (self.isServing()) {
       pacing.backlogEntered();
     }
@@ -351,7 +386,7 @@ final class LayerFetch {
             + " layers with "
             + mount.count()
             + " changes, copied in "
-            + (self.now() - fetched.beganAt)
+            + (self.now() - beganAt)
             + " ms");
   }
 
@@ -371,15 +406,13 @@ final class LayerFetch {
 
   /** Whether mates that were ready have mounted without this server, or have waited long enough. */
   private boolean isOutrun(Taken fetch) {
-    if (site.isAnyWaiting()) {
+    if (!site.waiting().isEmpty()) {
       awaitedAt = Math.min(awaitedAt, self.now());
       return self.now() - awaitedAt
           > MountBarrier.patienceMillis(
               awaitedAt - fetch.beganAt, standing() == Fitness.Fetch.LAGS);
     }
-    return awaitedAt != NEVER
-        && peers.active().stream()
-            .anyMatch(peer -> peer.isLocal() && peer.isServing() && CatchUpPlanner.isAhead(peer));
+    return awaitedAt != NEVER && site.goneAhead().isPresent();
   }
 
   /** The mates that keep it from mounting what it has fetched. */
@@ -390,6 +423,9 @@ final class LayerFetch {
   /** Drops whatever is under way. The files that have arrived stay. */
   void end() {
     layers.cancelFetch();
+    if (topUp != null) {
+      topUp.cancel();
+    }
     if (taken != null) {
       if (source != null || pace != null) {
         supply.withdraw(taken.offer);
@@ -398,6 +434,8 @@ final class LayerFetch {
     }
     release();
     taken = null;
+    topUp = null;
+    readied = false;
     barrier = null;
     pace = null;
     awaitedAt = NEVER;
@@ -428,14 +466,21 @@ final class LayerFetch {
 
   /** The offers whose files are here or on their way, and not yet in the store. */
   List<LayerOffer> unappliedOffers() {
-    return Stream.concat(
-            unapplied.stream().map(Unapplied::offer), Stream.ofNullable(taken).map(Taken::offer))
-        .toList();
+    List<LayerOffer> offers = new ArrayList<>();
+    unapplied.forEach(each -> offers.add(each.offer));
+    if (taken != null) {
+      offers.add(taken.offer);
+    }
+    if (topUp != null && topUp.further() instanceof LayerOffer further) {
+      offers.add(further);
+    }
+    return offers;
   }
 
   Fetching news() {
     if (taken != null) {
-      return new Fetching(taken.offer.end(), barrier != null, supply.borrower());
+      return new Fetching(
+          topUp == null ? taken.offer.end() : topUp.end(), barrier != null, supply.borrower());
     }
     return self.isServing() && lackOfRoom() == null && site.areComingToClients()
         ? Fetching.SEEKING

@@ -51,6 +51,9 @@ final class LayerSupply {
   private final SupplyPace pace;
   private long lastTicket;
 
+  /** The end of an offer that has been topped up. Its borrowers keep nobody from the rest. */
+  private @Nullable Position outdated;
+
   LayerSupply(LocalRun self, Log log, Applier applier, Peers peers, Layers layers) {
     this.self = self;
     this.log = log;
@@ -140,6 +143,10 @@ final class LayerSupply {
     }
   }
 
+  void outdate(Position end) {
+    outdated = end;
+  }
+
   void released(Peer peer) {
     if (loans.remove(peer) instanceof Loan loan) {
       layers.release(loan.ticket);
@@ -178,7 +185,8 @@ final class LayerSupply {
       if (peer.isInReach()
           && !peer.lags()
           && peer.hello().site().equals(site)
-          && each.getValue().behind <= mostBehind) {
+          && each.getValue().behind <= mostBehind
+          && (outdated == null || !outdated.equals(each.getValue().passedOn))) {
         return peer.address();
       }
     }

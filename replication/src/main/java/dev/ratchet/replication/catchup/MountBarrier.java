@@ -14,8 +14,14 @@ import java.util.Set;
  * too soon therefore costs service, though it breaks no promise.
  */
 final class MountBarrier {
-  /** A quorum waits at least this long for the rest. */
+  /** A heal that ends this soon leaves nobody behind. */
   private static final long LEAST_GRACE_MILLIS = 10_000;
+
+  /** Later, a quorum goes on if no other mate gets ready in this part of the time that it took. */
+  private static final int PARTS_OF_A_FETCH = 10;
+
+  /** It outlasts a mate's wait for a source that will not top it up. */
+  private static final long LEAST_LULL_MILLIS = TopUp.PATIENCE_MILLIS + 500;
 
   /** Fewer servers wait for this many graces, after which convergence comes first. */
   private static final int GRACES_WITHOUT_QUORUM = 6;
@@ -23,24 +29,25 @@ final class MountBarrier {
   /** Before that, one that is still not ready has left its site, and the rest may be a quorum. */
   private static final int GRACES_TO_GET_READY = 4;
 
-  private static final long NEVER = Long.MAX_VALUE / 2;
-
   private final LocalRun self;
   private final Peers peers;
   private final SiteFetches site;
   private final MemberLists members;
+  private final long beganAt;
   private final long readyAt;
   private final long graceMillis;
-  private long quorumAt = NEVER;
+  private int mostReady;
+  private long movedAt;
 
-  /** Begins as this server is ready, which took so long. A mate may take as long again. */
-  MountBarrier(LocalRun self, Peers peers, SiteFetches site, MemberLists members, long tookMillis) {
+  /** Begins as this server is ready. {@code beganAt} is when its fetch began. */
+  MountBarrier(LocalRun self, Peers peers, SiteFetches site, MemberLists members, long beganAt) {
     this.self = self;
     this.peers = peers;
     this.site = site;
     this.members = members;
+    this.beganAt = beganAt;
     readyAt = self.now();
-    graceMillis = Math.max(LEAST_GRACE_MILLIS, tookMillis);
+    graceMillis = Math.max(LEAST_GRACE_MILLIS, readyAt - beganAt);
   }
 
   /** For how long a server may keep a mate waiting that took so long to get ready. */
@@ -67,10 +74,14 @@ final class MountBarrier {
     }
     Set<String> ready = new HashSet<>(Set.of(self.address()));
     mates.stream().filter(site::isReady).forEach(mate -> ready.add(mate.address()));
-    quorumAt = members.hasQuorum(ready) ? Math.min(quorumAt, self.now()) : NEVER;
+    if (ready.size() > mostReady) {
+      mostReady = ready.size();
+      movedAt = self.now();
+    }
+    long lull = Math.max(LEAST_LULL_MILLIS, (readyAt - beganAt) / PARTS_OF_A_FETCH);
     return self.reached(readyAt + GRACES_WITHOUT_QUORUM * graceMillis)
-        || (quorumAt != NEVER
-            && (mates.stream().anyMatch(CatchUpPlanner::isAhead)
-                || self.reached(quorumAt + graceMillis)));
+        || (members.hasQuorum(ready)
+            && (site.goneAhead().isPresent()
+                || self.reached(Math.max(beganAt + LEAST_GRACE_MILLIS, movedAt + lull))));
   }
 }

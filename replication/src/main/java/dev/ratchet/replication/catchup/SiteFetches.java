@@ -8,8 +8,10 @@ import dev.ratchet.replication.wire.Message.Fetching;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the other servers of this site are fetching, and what they have been told of this one. */
@@ -60,7 +62,7 @@ final class SiteFetches {
 
   /** Whether layers that this server may need are on their way into the site. */
   boolean areComing() {
-    return heard.keySet().stream().anyMatch(this::mayHelp);
+    return announces(_ -> true);
   }
 
   /** The last server of a chain. It dials along the chains until it has found one. */
@@ -78,6 +80,18 @@ final class SiteFetches {
     return null;
   }
 
+  /** Whether one of those mates is fetching layers that this server may need. */
+  boolean announces(Predicate<Peer> among) {
+    return heard.keySet().stream().anyMatch(peer -> mayHelp(peer) && among.test(peer));
+  }
+
+  /** Whether that mate's layers go further in the same journal. */
+  boolean endsLater(Peer peer, Position than) {
+    return heard.getOrDefault(peer, Fetching.NOTHING).end() instanceof Position end
+        && end.run().equals(than.run())
+        && end.usn() > than.usn();
+  }
+
   private boolean mayHelp(Peer peer) {
     return peer.isInReach()
         && !peer.lags()
@@ -88,15 +102,23 @@ final class SiteFetches {
 
   /** Whether a serving mate is about to mount layers that this server may need. */
   boolean areComingToClients() {
-    return !heard.isEmpty()
-        && heard.keySet().stream().anyMatch(peer -> peer.isServing() && mayHelp(peer));
+    return !heard.isEmpty() && announces(Peer::isServing);
   }
 
-  /** Whether a serving mate has layers ready, and so may be waiting for this server. */
-  boolean isAnyWaiting() {
+  /** The serving mates that have layers ready, and so may be waiting for this server. */
+  Set<String> waiting() {
     return heard.entrySet().stream()
-        .anyMatch(each ->
-            each.getKey().isServing() && each.getValue().end() != null && each.getValue().ready());
+        .filter(each ->
+            each.getKey().isServing() && each.getValue().end() != null && each.getValue().ready())
+        .map(each -> each.getKey().address())
+        .collect(Collectors.toSet());
+  }
+
+  /** A serving mate that has changes which its stream will not bring, as after a mount. */
+  Optional<Peer> goneAhead() {
+    return peers.active().stream()
+        .filter(peer -> peer.isLocal() && peer.isServing() && CatchUpPlanner.isAhead(peer))
+        .findFirst();
   }
 
   /** False while that mate is seeking, fetching or readying layers. */

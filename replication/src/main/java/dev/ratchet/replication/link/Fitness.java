@@ -133,7 +133,8 @@ public final class Fitness {
     return turns.losesPackets();
   }
 
-  boolean isOutrun() {
+  /** Whether its site has gone on without it in a heal. */
+  public boolean isOutrun() {
     return fetch == Fetch.OUTRUN;
   }
 

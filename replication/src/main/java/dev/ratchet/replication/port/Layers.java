@@ -28,12 +28,20 @@ public interface Layers {
   void dial(String address);
 
   /**
-   * Copies files from a server, checks and syncs them, and posts {@code CatchUpPlanner.arrived}.
-   * Then readies the store to mount them, and posts {@code CatchUpPlanner.fetched}, as any failure
-   * does. What an earlier fetch brought is not copied again. Peers can fetch the files from here as
-   * they arrive, and until {@link #discardFetched}.
+   * Copies files from a server, checks and syncs them, and posts {@code CatchUpPlanner.arrived}. A
+   * failure posts {@code CatchUpPlanner.fetched}. What an earlier fetch brought is not copied
+   * again. Peers can fetch the files from here as they arrive, and until {@link #discardFetched}.
    */
   void fetch(long ticket, String address, boolean betweenSites, List<LayerRef> files);
+
+  /** The same, for files that may be added to a mount which is being readied. */
+  void fetchFurther(long ticket, String address, boolean betweenSites, List<LayerRef> files);
+
+  /**
+   * Readies the store to mount files that have arrived, and posts {@code CatchUpPlanner.fetched}.
+   * If they begin with those of the last call, it goes on from there.
+   */
+  void ready(long ticket, List<LayerRef> files);
 
   /** Ends the one fetch that may be under way, and those of peers that wait for it. */
   void cancelFetch();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +90,28 @@ public record LayerOffer(Position end, List<CountedHead> heads, List<Layer> laye
         all.build().controls().stream()
             .filter(control -> control.originUsn() > held.applyAsLong(control.origin()))
             .toList());
+  }
+
+  /** Whether its point lies past all that came before the other's. */
+  public boolean follows(LayerOffer earlier) {
+    // Safety rule: top-up-follows.
+    HighestUsns reached = new HighestUsns();
+    heads.forEach(head -> reached.raise(head.origin(), head.usn()));
+    return earlier.heads.stream().allMatch(head -> head.usn() <= reached.of(head.origin()));
+  }
+
+  /** As one offer with a later one, which {@link #follows} it. */
+  public LayerOffer then(LayerOffer later) {
+    return new LayerOffer(
+        later.end, later.heads, Stream.concat(layers.stream(), later.layers.stream()).toList());
+  }
+
+  public List<LayerRef> files() {
+    return layers.stream().map(Layer::file).toList();
+  }
+
+  public long bytes() {
+    return layers.stream().mapToLong(layer -> layer.file.bytes()).sum();
   }
 
   /** About how many writes the layers have. */

@@ -55,13 +55,17 @@ final class SiteWatch {
 
   /**
    * Each trouble must have lasted as long as a request waits. One that load can cause counts so
-   * soon only in a server that its site has found to be the odd one out.
+   * soon only in a server that its site has found to be the odd one out. One that a heal has left
+   * behind need only outwait its lease, since it knows that it will get no other.
    */
   private boolean findsItselfUnable(long now) {
     long patience = self.timing().request();
     long behind = leases.reads.behindMillis();
     boolean sick =
-        now - roomAt > patience || peers.diskHangs() || (behind > patience && !peers.isFit());
+        now - roomAt > patience
+            || peers.diskHangs()
+            || (behind > patience && !peers.isFit())
+            || (behind > self.timing().lease() && peers.fitness().isOutrun());
     return !refusal.isEmpty()
         || behind > self.timing().answer()
         || (sick && peers.all().stream().anyMatch(peer -> peer.isLocal() && peer.isFit()));

@@ -194,6 +194,11 @@ class BrokenRulesTest extends BrokenRules {
             "LayerHistoriesTest.layersThatDoNotReachBackFarEnoughAreNotMounted",
             new Patch("LayerOffer", "!continues(held)", "false")),
         rule(
+            "further layers are added to a mount only if they follow its first",
+            Violation.CORE_STAYS_SOUND,
+            "trial.TopUpTest.layersThatDoNotFollowTheFirstAreNotAdded",
+            new Patch("TopUp", "!offer.follows(whole)", "false")),
+        rule(
             "mounted layers stay on offer until the journal is trimmed",
             ServiceGoesOn.NAME,
             "LayerHistoriesTest.aServerThatMountedSuppliesTheOthersWhenItsSourcesHaveGone",

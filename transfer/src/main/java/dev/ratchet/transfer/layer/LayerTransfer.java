@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -49,6 +50,7 @@ public final class LayerTransfer implements Layers, AutoCloseable {
   // Each keeps the order of its calls. A fetch must not hold up the offers to others.
   private final ExecutorService sealer = thread("layer-offer");
   private final ExecutorService fetcher = thread("layer-fetch");
+  private final ExecutorService readier = thread("layer-ready");
   private final Map<Long, LayerExchange.Offer> offers = new ConcurrentHashMap<>();
   private final Map<String, GrowingFile> fetched = new ConcurrentHashMap<>();
   private final Upload uploads = new Upload(this::find, this::sentWhole);
@@ -142,6 +144,21 @@ public final class LayerTransfer implements Layers, AutoCloseable {
 
   @Override
   public void fetch(long ticket, String address, boolean betweenSites, List<LayerRef> layers) {
+    copy(ticket, address, betweenSites, layers, Storage.incoming(layers));
+  }
+
+  @Override
+  public void fetchFurther(
+      long ticket, String address, boolean betweenSites, List<LayerRef> layers) {
+    copy(ticket, address, betweenSites, layers, List.of());
+  }
+
+  private void copy(
+      long ticket,
+      String address,
+      boolean betweenSites,
+      List<LayerRef> layers,
+      List<LayerExchange.Incoming> mount) {
     Path folder = data.placeOf(DataDirectory.Fetched.LAYERS);
     SequencedMap<GrowingFile, LayerRef> files = new LinkedHashMap<>();
     for (LayerRef layer : layers) {
@@ -152,7 +169,7 @@ public final class LayerTransfer implements Layers, AutoCloseable {
           layer);
     }
     FileLink opened = link == null ? network.openForLayers(address) : link;
-    Arrivals arrivals = new Arrivals(store(), files, Storage.incoming(layers));
+    Arrivals arrivals = new Arrivals(store(), files, mount);
     Download begun = new Download(List.copyOf(files.keySet()), betweenSites, room, arrivals);
     link = opened;
     download = begun;
@@ -161,15 +178,39 @@ public final class LayerTransfer implements Layers, AutoCloseable {
         Download.keepOnly(folder, fetched.values());
         begun.use(opened);
         events.accept(replica -> replica.planner().arrived(ticket));
-        store().prepare(arrivals.all).join();
-        storage.betweenCheckpoints(() -> report(ticket, null));
       } catch (IOException | InterruptedException | RuntimeException e) {
-        report(ticket, new Failure(Failures.describe(e), e instanceof StagingRoom.NoRoomException));
+        report(ticket, failureOf(e));
       }
     });
   }
 
-  /** Hands each layer of one fetch to the store as soon as it is whole. */
+  @Override
+  public void ready(long ticket, List<LayerRef> layers) {
+    // It keeps its order with a discard, and does not hold up the further files.
+    fetcher.execute(() -> {
+      CompletableFuture<?> prepared = store().prepare(Storage.incoming(layers));
+      readier.execute(() -> reportReady(ticket, prepared));
+    });
+  }
+
+  private void reportReady(long ticket, CompletableFuture<?> prepared) {
+    try {
+      prepared.join();
+      storage.betweenCheckpoints(() -> report(ticket, null));
+    } catch (RuntimeException e) {
+      report(ticket, failureOf(e));
+    }
+  }
+
+  private static Failure failureOf(Exception e) {
+    return new Failure(Failures.describe(e), e instanceof StagingRoom.NoRoomException);
+  }
+
+  /**
+   * Hands each layer of one fetch to the store as soon as it is whole.
+   *
+   * @param all the layers of the mount that the store is to begin on, or none
+   */
   private record Arrivals(
       LayerExchange store, Map<GrowingFile, LayerRef> layers, List<LayerExchange.Incoming> all)
       implements Download.Recipient {
@@ -193,7 +234,9 @@ public final class LayerTransfer implements Layers, AutoCloseable {
           store.incoming(layer.name()),
           StandardCopyOption.ATOMIC_MOVE);
       long allBytes = layers.values().stream().mapToLong(LayerRef::bytes).sum();
-      store.arrived(all, allBytes, new LayerExchange.Incoming(layer.name(), layer.crc()));
+      if (!all.isEmpty()) {
+        store.arrived(all, allBytes, new LayerExchange.Incoming(layer.name(), layer.crc()));
+      }
     }
   }
 
@@ -242,6 +285,7 @@ public final class LayerTransfer implements Layers, AutoCloseable {
   public void close() {
     cancelFetch();
     fetcher.close();
+    readier.close();
     sealer.close();
     offers.values().forEach(LayerExchange.Offer::close);
   }

@@ -10,6 +10,7 @@ import dev.ratchet.replication.port.Outflow;
 import dev.ratchet.replication.record.LayerOffer;
 import dev.ratchet.replication.record.LayerRef;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +31,14 @@ final class SimLayers implements Layers {
 
   private record Fetch(long ticket, @Nullable ReplicaProcess source, List<LayerRef> files) {}
 
+  private record Readying(long ticket, List<LayerRef> files, long doneAt) {}
+
   private final DiskImage image;
   private final ReplicaProcess process;
   private final World world;
   private final Map<Long, List<LayerRef>> pinned = new HashMap<>();
   private @Nullable Fetch fetch;
+  private @Nullable Readying readying;
 
   /** When the connection for the next fetch is made, or 0 if none has been dialled. */
   private long connectedAt;
@@ -106,6 +110,12 @@ final class SimLayers implements Layers {
     }
   }
 
+  @Override
+  public void fetchFurther(
+      long ticket, String address, boolean betweenSites, List<LayerRef> files) {
+    fetch(ticket, address, betweenSites, files);
+  }
+
   private void fetchNext(Fetch going) {
     LayerRef file =
         going.files.stream().filter(each -> !image.fetched.contains(each)).findFirst().orElse(null);
@@ -117,11 +127,8 @@ final class SimLayers implements Layers {
     } else if (hangs) {
       after(Hang.LOOK, going, this::fetchNext);
     } else if (file == null) {
+      fetch = null;
       process.post(new Input.LayersArrived(going.ticket));
-      after(
-          world.vary(world.conditions.applyDelay()) + process.machine.readyingDelay,
-          going,
-          this::ready);
     } else if (source == null || !world.wires.reaches(process, source)) {
       finish(going, new Failure("the connection closed", false));
     } else if (source.machine.hangsIn(Hang.UPLOAD)) {
@@ -140,11 +147,31 @@ final class SimLayers implements Layers {
     }
   }
 
-  private void ready(Fetch going) {
+  /** A machine's delay is for the first files. Further ones are few. */
+  @Override
+  public void ready(long ticket, List<LayerRef> files) {
+    if (process.replaying()) {
+      return;
+    }
+    long now = world.scheduler.now();
+    long firstDoneAt =
+        readying != null && Collections.indexOfSubList(files, readying.files) == 0
+            ? Math.max(now, readying.doneAt)
+            : now + process.machine.readyingDelay;
+    Readying begun =
+        new Readying(ticket, files, firstDoneAt + world.vary(world.conditions.applyDelay()));
+    readying = begun;
+    world.scheduler.after(begun.doneAt - now, () -> endReadying(begun));
+  }
+
+  private void endReadying(Readying going) {
+    if (process.ended() || !going.equals(readying)) {
+      return;
+    }
     if (process.machine.hangsIn(Hang.READYING)) {
-      after(Hang.LOOK, going, this::ready);
+      world.scheduler.after(Hang.LOOK, () -> endReadying(going));
     } else {
-      finish(going, null);
+      process.post(new Input.LayersFetched(going.ticket, going.files, null));
     }
   }
 
@@ -176,10 +203,9 @@ final class SimLayers implements Layers {
         || pinned.values().stream().anyMatch(files -> files.contains(file));
   }
 
-  private void finish(Fetch going, @Nullable Failure failure) {
+  private void finish(Fetch going, Failure failure) {
     fetch = null;
-    process.post(
-        new Input.LayersFetched(going.ticket, failure == null ? going.files : List.of(), failure));
+    process.post(new Input.LayersFetched(going.ticket, List.of(), failure));
   }
 
   private void after(long micros, Fetch going, Consumer<Fetch> step) {
@@ -218,6 +244,7 @@ final class SimLayers implements Layers {
   /** A real store keeps the files of a mount until that is durable. */
   @Override
   public void discardFetched() {
+    readying = null;
     if (image.fetched.isEmpty()) {
       return;
     }
