@@ -26,6 +26,7 @@ final class SuppliedSchema {
       objectGUID M4.2 OCTET_STRING = 1r
       whenCreated M2.2 TIME = 1or
       whenChanged M2.3 TIME = 1or
+      isDeleted M2.48 BOOLEAN = 1r
       tokenGroups M4.1301 OCTET_STRING = +r
       aNR M4.1208 DIRECTORY_STRING = 1*+r
       sambaNTPassword 1.3.6.1.4.1.7165.2.1.25 DIRECTORY_STRING = 1

@@ -178,6 +178,11 @@ public final class Tombstone {
     return null;
   }
 
+  /** The entry below its parents, deleted or not, or else as an orphan. */
+  public Entry asItWas() {
+    return Objects.requireNonNullElseGet(undeletedWithParents(), this::undeletedAnywhere);
+  }
+
   /** The entry as an undelete would show it, but as an orphan while its parent is not live. */
   public Entry undeletedAnywhere() {
     Row row = revivedRow();

@@ -27,7 +27,8 @@ final class FeedOpening {
           RequestControl.PAGING,
           RequestControl.SORT,
           RequestControl.VIRTUAL_LIST,
-          RequestControl.DEREFERENCE);
+          RequestControl.DEREFERENCE,
+          RequestControl.SHOW_DELETED);
 
   private final ServingRun run;
   private final LdapRequest request;
@@ -52,7 +53,7 @@ final class FeedOpening {
     if (REFUSED.stream().anyMatch(request::has) || !baseDn.isWithin(run.directory.base())) {
       throw new LDAPException(
           ResultCode.UNWILLING_TO_PERFORM,
-          "synchronization takes no paging, sorting or dereferencing, and covers only "
+          "synchronization takes no paging, sorting, dereferencing or deleted entries, and covers only "
               + run.directory.base());
     }
     selection = Selection.of(query.attributes(), schema).onlyByName(FeedView.ONLY_BY_NAME);

@@ -128,7 +128,9 @@ public final class Search {
     // A larger request has a wide filter, whose parsing and planning are already too slow.
     // A later page could not be begun again.
     LdapReply reply =
-        request.isSmall() && !laterPage ? begin(out, run.diskWatch.forNetworkThreads()) : null;
+        request.isSmall() && !laterPage && !request.has(RequestControl.SHOW_DELETED)
+            ? begin(out, run.diskWatch.forNetworkThreads())
+            : null;
     if (reply == null) {
       weigh();
     }
@@ -413,6 +415,9 @@ public final class Search {
         out.end(message);
       }
       return null;
+    }
+    if (request.has(RequestControl.SHOW_DELETED) && ShowDeleted.applies(run, request, access)) {
+      return ShowDeleted.open(run, request, dn, query.scope(), filter, access, audit);
     }
     Entry base = TargetEntry.target(run.directory, dn, request, access);
     if (wantsOnlySubentries()) {

@@ -3,6 +3,7 @@ package dev.ratchet.ldap.results;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.schema.Filter;
@@ -37,6 +38,10 @@ public final class Matches {
   private final long begunAtUsn;
   private @Nullable Ordering sorted;
   private long putBack = NONE;
+  private @Nullable DeletedEntries deleted;
+
+  /** Whether the live entries are over, and the deleted ones have begun. */
+  private boolean inBin;
 
   public Matches(
       Directory directory,
@@ -71,6 +76,14 @@ public final class Matches {
             cursor, sorter, window, new ListChanges(base.id(), filter, sorter, access, begunAtUsn));
   }
 
+  /**
+   * Before any other use of unsorted matches: these are to follow the live ones, or replace them.
+   */
+  public void addDeleted(DeletedEntries entries, boolean alone) {
+    inBin = alone;
+    deleted = entries;
+  }
+
   /** Moves to another window of the list. False if the list must be made anew. */
   public boolean scroll(ListWindow window, Directory directory, ReadAccess now) {
     if (sorted instanceof VirtualList list && list.moveTo(window, directory, now)) {
@@ -81,20 +94,23 @@ public final class Matches {
   }
 
   public boolean quick() {
-    return cursor.quick();
+    return deleted == null && cursor.quick();
   }
 
   public boolean nextIsQuick() {
-    return cursor.nextIsQuick();
+    return deleted == null && cursor.nextIsQuick();
   }
 
   public boolean done() {
-    return putBack == NONE && (sorted == null ? cursor.done() : sorted.done());
+    return putBack == NONE
+        && (deleted != null ? deleted.done() : sorted == null ? cursor.done() : sorted.done());
   }
 
   /** Does a bounded amount of work. Null means "call again", unless {@link #done}. */
   public @Nullable Entry next() throws LDAPException {
-    if (putBack != NONE) {
+    if (deleted != null && (inBin || (putBack == NONE && cursor.done()))) {
+      return nextDeleted(deleted);
+    } else if (putBack != NONE) {
       long id = putBack;
       putBack = NONE;
       return cursor.again(id);
@@ -107,8 +123,27 @@ public final class Matches {
     return next;
   }
 
+  /** It comes without secrets, which no filter can test either. */
+  private @Nullable Entry nextDeleted(DeletedEntries bin) {
+    inBin = true;
+    Entry kept = putBack == NONE ? bin.next() : bin.get(putBack);
+    putBack = NONE;
+    if (RowWatch.CURRENT.orElse(RowWatch.NONE) instanceof Dependence dependence) {
+      dependence.onEverything();
+    }
+    if (kept == null || !access.follows(kept)) {
+      return null;
+    }
+    Entry entry = kept.without(held -> ReadAccess.secret(kept.schema().attr(held.name()).type()));
+    return access.matches(filter, entry) ? entry : null;
+  }
+
   /** See {@link Cursor#read}. The entry is the one that {@link #next} just returned. */
   public boolean read(Entry entry, Consumer<Entry> reader, Runnable undo) {
+    if (inBin) {
+      reader.accept(entry);
+      return true;
+    }
     return cursor.read(entry, reader, undo);
   }
 
@@ -126,7 +161,10 @@ public final class Matches {
   }
 
   public long heldBytes() {
-    return filterBytes + cursor.heldBytes() + (sorted == null ? 0 : sorted.heldBytes());
+    return filterBytes
+        + cursor.heldBytes()
+        + (sorted == null ? 0 : sorted.heldBytes())
+        + (deleted == null ? 0 : deleted.heldBytes());
   }
 
   private boolean passes(Entry entry, Filter test) {

@@ -318,6 +318,17 @@ public final class ReadAccess implements Reader {
         : rights().grants().has(Role.PASSWORD_READER) || rights().grants().has(Role.KEY_READER);
   }
 
+  /** Whether the caller may learn of past changes, and so of deleted entries. */
+  public boolean followsChanges() {
+    return rights().administrator() || rights().grants().serviceAccount();
+  }
+
+  /** {@link #entry}, for one that may be deleted. */
+  public boolean follows(Entry entry) {
+    return entry(entry)
+        && !(isUnderRules() && rights().readRules().hideByDeletedScope(entry.dn(), rights()));
+  }
+
   /** Whether the server's size and time limits are lifted. */
   public boolean unlimited() {
     return rights().administrator() || rights().grants().serviceAccount();
