@@ -94,14 +94,3 @@ So the archive takes an extra backup once the changes reach a tenth of the last 
 
 - **A removed site's writes were mixed in.** In a cut the archive had read both sides. It sent its heads only to a new source, so after one side's removal the other was never asked whether it lacked them. A source now gets the heads whenever another has given changes.
 - **The model's seed 20 failed, and the test was wrong.** A past end of a membership shows until a server has saved it, and the restored server had not been given its chores.
-
-## The archive as a witness, which is not built
-
-These parts are in place for it:
-
-- Every server's ledger has a mark which says that this epoch has an archive, and how far it had got. A gate can know from its own disk that it must ask.
-- The archive already asks each source whether it lacks any of its heads. It takes nothing from one that has heard every site and still does. Today it then begins anew after 10 s, and a restore makes the operator choose.
-- A reopen or a restore changes the *timeline*, so the archive can tell writes that were given up from those that were lost.
-- Rolling forward is the restore without a time.
-
-What is missing is an answer from a server at its gate, and the gate's wait. The archive calls the servers, so they need no address for it.

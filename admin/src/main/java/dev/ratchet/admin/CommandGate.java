@@ -24,6 +24,8 @@ record CommandGate(AdminSessions sessions, CommandTickets tickets, CommandAudit 
       Set.of(
           "/api/archive/standing",
           "/api/archive/changes",
+          "/api/archive/compare",
+          "/api/archive/testimony",
           "/api/lacking",
           "/api/rows",
           "/api/hashes",

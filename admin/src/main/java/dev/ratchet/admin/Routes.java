@@ -23,6 +23,7 @@ import dev.ratchet.admin.console.ConflictList;
 import dev.ratchet.admin.console.Console;
 import dev.ratchet.admin.console.Edits;
 import dev.ratchet.admin.console.Guarantors;
+import dev.ratchet.admin.copy.ArchiveHearing;
 import dev.ratchet.admin.copy.ArchiveSupply;
 import dev.ratchet.admin.copy.Copies;
 import dev.ratchet.admin.copy.CopySource;
@@ -316,6 +317,8 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/archive/standing" -> new ArchiveSupply(server, replicas).standing(request);
       case "POST /api/archive/changes" ->
           new ArchiveSupply(server, replicas).changes(request, () -> sessions.caller(request));
+      case "POST /api/archive/compare" -> new ArchiveHearing(server, replicas).compare(request);
+      case "POST /api/archive/testimony" -> new ArchiveHearing(server, replicas).hear(request);
       case "POST /api/archive/retire" -> new ArchiveSupply(server, replicas).retire();
       case "POST /api/backup/done" -> new SafeguardMarks(replicas).noteBackup();
       case "GET /api/export" ->

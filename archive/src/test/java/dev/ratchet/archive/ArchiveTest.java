@@ -9,16 +9,18 @@ import dev.ratchet.archive.follow.Archiver;
 import dev.ratchet.archive.follow.Backups;
 import dev.ratchet.archive.follow.Recording;
 import dev.ratchet.archive.follow.SiteReader;
+import dev.ratchet.archive.follow.Witness;
 import dev.ratchet.archive.restore.Moment;
 import dev.ratchet.archive.restore.Undone;
 import dev.ratchet.archive.wire.Standing;
-import dev.ratchet.archive.wire.Timeline;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DiskLimits;
 import dev.ratchet.disk.FileDisk;
 import dev.ratchet.disk.JournalListener;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.ledger.Timeline;
+import dev.ratchet.replication.record.Position;
 import dev.ratchet.transfer.backup.BackupFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -116,6 +118,25 @@ class ArchiveTest {
       return new Restored(
           writes, Ledger.open(disk).claims().takenAndNext(0, List.of()), moment.warnings());
     }
+  }
+
+  @Test
+  void itTellsWaitingServersWhatAllOfThemLackAlsoAfterItsOwnCrash() throws IOException {
+    Stamp write = write(0);
+    read(0);
+    crash();
+    open();
+    Witness witness = new Witness(cluster, recording);
+    cluster.nodes.forEach(node -> node.waits = true);
+    cluster.nodes.subList(0, 3).forEach(node -> cluster.forget(node, 1));
+
+    assertThat(witness.turn(cluster.contacts())).isFalse();
+    assertThat(cluster.nodes).allSatisfy(node -> assertThat(node.testimony.unheld()).isEmpty());
+
+    cluster.nodes.getLast().down = true;
+    assertThat(witness.turn(cluster.contacts())).isTrue();
+    assertThat(cluster.nodes.get(2).testimony.unheld())
+        .containsExactly(new Position(write.origin(), write.originUsn()));
   }
 
   @ParameterizedTest

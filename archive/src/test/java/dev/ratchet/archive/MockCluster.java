@@ -4,9 +4,9 @@ import dev.ratchet.archive.follow.Servers;
 import dev.ratchet.archive.wire.Envelope;
 import dev.ratchet.archive.wire.Heads;
 import dev.ratchet.archive.wire.News;
+import dev.ratchet.archive.wire.Presence;
 import dev.ratchet.archive.wire.Source;
 import dev.ratchet.archive.wire.Standing;
-import dev.ratchet.archive.wire.Timeline;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DiskLimits;
 import dev.ratchet.disk.FileDisk;
@@ -14,6 +14,8 @@ import dev.ratchet.disk.JournalListener;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.replication.join.Testimony;
+import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.log.Stretch;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.Control;
@@ -40,6 +42,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Two sites of two servers, which have journals and clocks and no entries. A site's share at once.
@@ -60,6 +63,8 @@ final class MockCluster implements Servers {
     RunId run = newRun();
     long skewMillis;
     boolean down;
+    boolean waits;
+    @Nullable Testimony testimony;
 
     private Node(int number) {
       source = new Source("s" + number, "site" + number % 2, "url" + number, number < 2);
@@ -232,6 +237,25 @@ final class MockCluster implements Servers {
                         millis)
                     ::write)
             .open());
+  }
+
+  @Override
+  public Presence compare(String url, List<Position> heads) throws IOException {
+    Node node = reach(url);
+    Heads held = node.heads();
+    return new Presence(
+        new Testimony.Holding(
+            node.run,
+            timeline,
+            !node.waits,
+            node.waits,
+            heads.stream().filter(head -> !held.hold(List.of(head))).toList()),
+        sources("").stream().map(Source::url).toList());
+  }
+
+  @Override
+  public void testify(String url, Testimony testimony) throws IOException {
+    reach(url).testimony = testimony;
   }
 
   @Override

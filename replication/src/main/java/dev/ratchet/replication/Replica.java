@@ -8,6 +8,7 @@ import dev.ratchet.model.Write;
 import dev.ratchet.model.Write.Outcome;
 import dev.ratchet.replication.catchup.CatchUpPlanner;
 import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.join.ArchiveWitness;
 import dev.ratchet.replication.join.Gate;
 import dev.ratchet.replication.join.Naming;
 import dev.ratchet.replication.join.Newcomer;
@@ -99,6 +100,7 @@ public final class Replica {
   private final Owner owner;
   private final Naming naming;
   private final RevertCheck reverts;
+  private final ArchiveWitness archive;
   private final Gate gate;
   private final PauseCheck pauses;
   private final Reseed reseed;
@@ -149,7 +151,8 @@ public final class Replica {
     reverts = new RevertCheck(self, log);
     reseed = new Reseed(self, log, peers, planner, reverts);
     naming = new Naming(self, log, peers);
-    gate = new Gate(self, log, applier, peers, witnesses, pools, planner, reseed, reverts);
+    archive = new ArchiveWitness(self, log);
+    gate = new Gate(self, log, applier, peers, witnesses, pools, planner, reseed, reverts, archive);
     pauses = new PauseCheck(self, ledger, peers);
     operator = new OperatorOrders(self, log, naming, gate, site, peers.membership(), offSite);
     tree = new ParentChoice(self, ledger, peers);
@@ -477,6 +480,10 @@ public final class Replica {
 
   public OperatorOrders operator() {
     return operator;
+  }
+
+  public ArchiveWitness archive() {
+    return archive;
   }
 
   public ReplicaStatus status() {

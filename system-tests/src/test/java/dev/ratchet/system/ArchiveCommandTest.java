@@ -41,6 +41,29 @@ class ArchiveCommandTest {
     Cluster.eventually(() -> assertThat(Files.readString(log)).contains("In step"));
   }
 
+  /** As a storage array does, which leaves the file that would show a copy as it was. */
+  private void putBackBlocks(String server, String snapshot) throws IOException {
+    Path image = cluster.lab().directory().resolve(server + "/snapshots/" + snapshot);
+    Path data = cluster.lab().directory().resolve(server + "/data");
+    for (Path file : filesButTheMarker(data)) {
+      Files.delete(file);
+    }
+    for (Path file : filesButTheMarker(image)) {
+      Path copy = data.resolve(image.relativize(file));
+      Files.createDirectories(copy.getParent());
+      Files.copy(file, copy);
+    }
+  }
+
+  private static List<Path> filesButTheMarker(Path tree) throws IOException {
+    try (Stream<Path> paths = Files.walk(tree)) {
+      return paths
+          .filter(Files::isRegularFile)
+          .filter(file -> !file.getFileName().toString().startsWith("marker-"))
+          .toList();
+    }
+  }
+
   @Test
   void theDirectoryReturnsToAMomentWithItsHistory() throws Exception {
     cluster = Cluster.up("--servers", 2);
@@ -79,6 +102,8 @@ class ArchiveCommandTest {
     assertThat(Programs.ratchet("export", "--archive", folder, "--key", key).ok())
         .contains("uid: late")
         .doesNotContain("uid: ann");
+    cluster.lab().snapshot("s0", "old");
+    cluster.lab().snapshot("s1", "old");
     assertThat(
             cluster
                 .ratchet(
@@ -92,6 +117,14 @@ class ArchiveCommandTest {
                     People.dn("ann"))
                 .ok())
         .contains("undeleted");
+
+    startTheArchive(folder, key);
+    cluster.lab("kill", "s0", "s1").ok();
+    putBackBlocks("s0", "old");
+    putBackBlocks("s1", "old");
+    cluster.lab("start", "s0", "s1").ok();
+    cluster.awaitStatus("The archive has saved writes", "restore --whole --archive", "reopen");
+    killTheArchive();
 
     cluster.lab("kill", "s0", "s1").ok();
     for (String server : List.of("s0", "s1")) {

@@ -11,13 +11,13 @@ import dev.ratchet.archive.wire.Heads;
 import dev.ratchet.archive.wire.News;
 import dev.ratchet.archive.wire.Source;
 import dev.ratchet.archive.wire.Standing;
-import dev.ratchet.archive.wire.Timeline;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.log.Stretch;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.record.ServerEntry;
@@ -62,7 +62,7 @@ public final class ArchiveSupply {
         long usn, Timeline timeline, List<Position> heads, BitSet pools, boolean holdsAll) {}
     Journaled now =
         ask(replica -> {
-          ArchiveMarks.report(replica, question);
+          ArchiveMarks.report(replica, question, !request.ticket().isEmpty());
           Ledger ledger = replica.ledger();
           return new Journaled(
               ledger.lastUsn(),

@@ -1,8 +1,8 @@
 package dev.ratchet.archive.folder;
 
-import dev.ratchet.archive.wire.Timeline;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.replication.ledger.Timeline;
 import java.util.List;
 
 /**

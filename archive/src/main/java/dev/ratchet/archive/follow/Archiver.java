@@ -51,6 +51,7 @@ public final class Archiver {
   private final Servers servers;
   private final Recording recording;
   private final Backups backups;
+  private final Witness witness;
   private final Consumer<String> log;
   private final Set<String> readSites = new HashSet<>();
   private final Map<String, Outcome> outcomes = new ConcurrentHashMap<>();
@@ -63,6 +64,11 @@ public final class Archiver {
   private volatile String backupTrouble = "";
   private volatile String trouble = "";
   private volatile @Nullable RuntimeException failure;
+
+  /** The last line whose being in step the cluster has heard of. */
+  private volatile long reportedLine = -1;
+
+  private boolean toldOfLoss;
   private long inStepMillis;
   private long inStepNanos = System.nanoTime();
   private boolean advances;
@@ -74,6 +80,7 @@ public final class Archiver {
     this.log = log;
     recording = new Recording(folder);
     backups = new Backups(servers, folder, recording, terms);
+    witness = new Witness(servers, recording);
     inStepMillis = recording.inStepMillis();
     if (recording.started() instanceof Recording.Started last
         && !last.start().cluster().equals(servers.cluster())) {
@@ -84,7 +91,8 @@ public final class Archiver {
 
   /** Returns after {@link #stop}, and throws if the folder cannot be written. */
   public void run() throws IOException, InterruptedException {
-    repeat("archive-watch", RETRY, this::watch);
+    repeat("archive-watch", PERIOD, this::watch);
+    repeat("archive-witness", PERIOD, this::testify);
     repeat("archive-backup", PERIOD, this::backUp);
     while (!stop.await(PERIOD.toMillis(), TimeUnit.MILLISECONDS)) {
       recording.seal();
@@ -153,21 +161,29 @@ public final class Archiver {
         }
       }
       Start start = Objects.requireNonNull(recording.started()).start();
+      long reached = recording.isRestorable() ? recording.inStepMillis() : 0;
       sources =
           ask(
                   urls(),
                   new Standing.Question(
-                      List.of(),
-                      false,
-                      start.timeline(),
-                      recording.isRestorable() ? recording.inStepMillis() : 0,
-                      start.gapMillis()))
+                      List.of(), false, start.timeline(), reached, start.gapMillis()))
               .servers();
+      reportedLine = reached > 0 ? recording.line() : -1;
       trouble = "";
     } catch (IOException e) {
       trouble = String.valueOf(e.getMessage());
     }
     sources.forEach(server -> read(server.site()));
+  }
+
+  /** While a server hears every site, any that waits at its gate can reach a running one. */
+  private void testify() {
+    boolean ofLoss = stop.getCount() > 0 && isOver(ledNanos, LEAD) && witness.turn(urls());
+    if (ofLoss && !toldOfLoss) {
+      log.accept(
+          "Servers are starting without saved writes that the archive has. See: ratchet status");
+    }
+    toldOfLoss = ofLoss;
   }
 
   /** A lasting obstacle, if no site can be read and none has a backlog that may remove it. */
@@ -293,6 +309,7 @@ public final class Archiver {
     advances &= !isOver(inStepNanos, BEHIND);
     if (advances
         && recording.isRestorable()
+        && reportedLine == recording.line()
         && (base == null || base.millis() <= reached || said.equals("In step"))) {
       say("In step", ".");
     } else if (!advances && isOver(inStepNanos, BEHIND)) {

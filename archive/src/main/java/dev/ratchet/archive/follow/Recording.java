@@ -266,6 +266,13 @@ public final class Recording {
     return heads.all();
   }
 
+  /** All that it has seen claimed. */
+  public synchronized BitSet pools() {
+    BitSet all = (BitSet) pools.clone();
+    all.or(claimed);
+    return all;
+  }
+
   public synchronized long line() {
     return line;
   }

@@ -1,7 +1,10 @@
 package dev.ratchet.archive.follow;
 
 import dev.ratchet.archive.wire.News;
+import dev.ratchet.archive.wire.Presence;
 import dev.ratchet.archive.wire.Standing;
+import dev.ratchet.replication.join.Testimony;
+import dev.ratchet.replication.record.Position;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -16,6 +19,10 @@ public interface Servers {
   Standing standing(String url, Standing.Question question) throws IOException;
 
   News changes(String url, News.Question question) throws IOException;
+
+  Presence compare(String url, List<Position> heads) throws IOException;
+
+  void testify(String url, Testimony testimony) throws IOException;
 
   /**
    * Returns once the server has fixed the backup's content. It has the history, if the server does.

@@ -2,8 +2,8 @@ package dev.ratchet.archive.follow;
 
 import dev.ratchet.archive.wire.News;
 import dev.ratchet.archive.wire.Source;
-import dev.ratchet.archive.wire.Timeline;
 import dev.ratchet.model.RunId;
+import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.log.Stretch;
 import java.io.IOException;
 import java.util.ArrayList;

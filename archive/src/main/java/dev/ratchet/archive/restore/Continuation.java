@@ -1,13 +1,13 @@
 package dev.ratchet.archive.restore;
 
 import dev.ratchet.archive.wire.Heads;
-import dev.ratchet.archive.wire.Timeline;
 import dev.ratchet.disk.FileDisk;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.Control;

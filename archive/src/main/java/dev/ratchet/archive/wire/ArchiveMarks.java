@@ -1,7 +1,14 @@
 package dev.ratchet.archive.wire;
 
+import static dev.ratchet.replication.ledger.ArchiveMark.AS_PERSON;
+import static dev.ratchet.replication.ledger.ArchiveMark.GAP;
+import static dev.ratchet.replication.ledger.ArchiveMark.IN_STEP;
+import static dev.ratchet.replication.ledger.ArchiveMark.RETIRED;
+
 import dev.ratchet.platform.Wording;
 import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.ledger.ArchiveMark;
+import dev.ratchet.replication.ledger.Timeline;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -9,7 +16,7 @@ import java.util.List;
 
 /**
  * What the cluster knows of its archive. It lies in the ledger's marks, so every server has it,
- * whichever the archive follows. A new epoch has no archive until one reports.
+ * whichever the archive follows.
  *
  * @param inStepMillis 0 if there is no archive
  */
@@ -20,9 +27,6 @@ public record ArchiveMarks(
 
   private static final Duration BEHIND = Duration.ofMinutes(1);
   private static final Duration RECENT = Duration.ofDays(1);
-  private static final String IN_STEP = "in step";
-  private static final String GAP = "gap";
-  private static final String RETIRED = "retired";
 
   /** For the replica's thread, like the other static methods. */
   public static ArchiveMarks of(Replica replica) {
@@ -35,25 +39,27 @@ public record ArchiveMarks(
             inStep, gap, now - gap < RECENT.toMillis(), now - inStep > BEHIND.toMillis());
   }
 
-  public static void report(Replica replica, Standing.Question report) {
+  public static void report(Replica replica, Standing.Question report, boolean asPerson) {
     if (report.timeline().equals(Timeline.of(replica.ledger()))) {
-      if (report.inStepMillis() - get(replica, IN_STEP) >= REPORT_PERIOD.toMillis()) {
-        replica.operator().mark(name(replica, IN_STEP), report.inStepMillis());
+      if (report.inStepMillis() - get(replica, IN_STEP) >= REPORT_PERIOD.toMillis()
+          || (!asPerson && !ArchiveMark.showsWitness(replica.ledger()))) {
+        raise(replica, AS_PERSON, asPerson ? report.inStepMillis() : 0);
+        raise(replica, IN_STEP, report.inStepMillis());
       }
-      replica.operator().mark(name(replica, GAP), report.gapMillis());
+      raise(replica, GAP, report.gapMillis());
     }
   }
 
   public static void retire(Replica replica) {
-    replica.operator().mark(name(replica, RETIRED), get(replica, IN_STEP));
+    raise(replica, RETIRED, get(replica, IN_STEP));
   }
 
-  private static long get(Replica replica, String mark) {
-    return replica.ledger().roster().marks().get(name(replica, mark));
+  private static long get(Replica replica, ArchiveMark mark) {
+    return mark.in(replica.ledger());
   }
 
-  private static String name(Replica replica, String mark) {
-    return "archive " + replica.ledger().epoch() + " " + mark;
+  private static void raise(Replica replica, ArchiveMark mark, long millis) {
+    replica.operator().mark(mark.nameIn(replica.ledger()), millis);
   }
 
   public List<String> warnings() {

@@ -3,6 +3,7 @@ package dev.ratchet.archive.wire;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.RunId;
+import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.log.Stretch;
 import dev.ratchet.replication.record.ChangeCodec;
 import dev.ratchet.replication.record.PackedChanges;

@@ -3,6 +3,7 @@ package dev.ratchet.archive.wire;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.RunId;
+import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.record.Position;
 import java.util.BitSet;
 import java.util.List;

@@ -1,13 +1,17 @@
 package dev.ratchet.cli.copy;
 
 import dev.ratchet.admin.api.Member;
+import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.archive.follow.Servers;
 import dev.ratchet.archive.wire.Envelope;
 import dev.ratchet.archive.wire.News;
+import dev.ratchet.archive.wire.Presence;
 import dev.ratchet.archive.wire.Standing;
 import dev.ratchet.cli.connect.ClusterOptions;
 import dev.ratchet.model.ByteReader;
+import dev.ratchet.replication.join.Testimony;
+import dev.ratchet.replication.record.Position;
 import dev.ratchet.server.config.ConfigException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,6 +51,19 @@ final class AdminPorts implements Servers {
   @Override
   public News changes(String url, News.Question question) throws IOException {
     return News.read(ask(url, "archive/changes", Envelope.of(question::write)));
+  }
+
+  @Override
+  public Presence compare(String url, List<Position> heads) throws IOException {
+    return Presence.read(
+        ask(url, "archive/compare", Envelope.of(out -> out.list(heads, Position::write))));
+  }
+
+  @Override
+  public void testify(String url, Testimony testimony) throws IOException {
+    var _ =
+        call(client ->
+            client.ask(url, "archive/testimony", Envelope.of(testimony::write), Note.class));
   }
 
   @Override

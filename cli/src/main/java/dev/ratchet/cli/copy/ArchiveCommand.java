@@ -85,6 +85,10 @@ public final class ArchiveCommand implements Callable<Integer> {
     } else {
       encryption.encrypted(_ -> {}).writeTo(OutputStream.nullOutputStream());
     }
+    if (cluster.actsAsPerson()) {
+      System.err.println(
+          "Without the cluster secret, the archive cannot keep the servers closed after a restore of them all.");
+    }
     Servers servers = new AdminPorts(cluster);
     CountDownLatch ended = new CountDownLatch(1);
     try (ArchiveFolder files = new ArchiveFolder(folder, encryption, PIECES_A_FILE)) {

@@ -15,6 +15,7 @@ public record Suspicion(Trust trust, String reason) {
   public static final String EMPTY_DISK = "its disk is empty";
   public static final String DAMAGED_DATA = "its data was damaged";
   public static final String NO_TOKEN = "it has no generation token to rule out a revert";
+  public static final String REOPENED = "an operator gave up the writes that only the archive has";
   static final String SET_UP_IMAGE = "its disk may be a snapshot from before the first start";
   public static final String NEW_TOKEN = "the generation token does not match the stored one";
 

@@ -15,6 +15,7 @@ import dev.ratchet.replication.record.Control.UnheardList;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.write.Witnesses;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,7 @@ public final class Gate {
   private final CatchUpPlanner planner;
   private final Reseed reseed;
   private final RevertCheck reverts;
+  private final ArchiveWitness archive;
   private final GateRehearsal rehearsal;
   private final Set<String> strangers = new LinkedHashSet<>();
   private final Opening opening;
@@ -65,7 +67,8 @@ public final class Gate {
       Pools pools,
       CatchUpPlanner planner,
       Reseed reseed,
-      RevertCheck reverts) {
+      RevertCheck reverts,
+      ArchiveWitness archive) {
     this.self = self;
     this.log = log;
     this.applier = applier;
@@ -75,6 +78,10 @@ public final class Gate {
     this.planner = planner;
     this.reseed = reseed;
     this.reverts = reverts;
+    this.archive = archive;
+    if (archive.followsReopen()) {
+      peers.membership().fence().accept();
+    }
     rehearsal = new GateRehearsal(self, log.ledger(), peers);
     opening = new Opening(self, log, pools);
     siteFirst = new SiteFirst(self, peers, planner);
@@ -87,6 +94,9 @@ public final class Gate {
 
   public void advance() {
     openForReadsIfWanted();
+    if (!hasAnswers && archive.reidentifies()) {
+      return;
+    }
     if (poll != null && siteFirst != null) {
       Set<String> addresses = others();
       addresses.addAll(poll.expected());
@@ -96,13 +106,15 @@ public final class Gate {
         log.hurry();
         beginPoll();
       }
-    } else if (poll != null && poll.advance(others(), lossAccepted)) {
+    } else if (poll != null && poll.advance(others(), lossAccepted) && !awaitsArchive(poll)) {
       boolean good = !poll.broughtNews() && isFresh(poll.startedAt());
+      boolean first = !hasAnswers;
       hasAnswers |= good;
       if (good) {
+        archive.pass();
         FormatUpgrade.raiseOldDisk(self, log);
         peers.membership().fence().accept();
-        if (poll.isAllReverted()) {
+        if (poll.isAllReverted() || (first && poll.heardNoneRunning() && archive.givesUpWrites())) {
           log.originate(0, peers.membership().fence().nextMark());
           peers.closeUnadmitted();
         }
@@ -138,6 +150,17 @@ public final class Gate {
       nextReportAt = self.now() + Math.max(REPORT_MILLIS, self.ageMillis() / 2);
       self.note(Notice.WAITING, nextStep());
     }
+  }
+
+  /**
+   * Asked of a poll that is otherwise complete, which then goes on looking for a running server.
+   */
+  private boolean awaitsArchive(GatePoll complete) {
+    boolean awaits = !hasAnswers && archive.objects() && complete.heardNoneRunning();
+    if (awaits) {
+      complete.lookFurther();
+    }
+    return awaits;
   }
 
   /**
@@ -324,7 +347,15 @@ public final class Gate {
     if (lossAccepted) {
       peers.membership().fence().accept();
     }
-    return lossAccepted || reseed.acceptLoss();
+    if (lossAccepted || (poll != null && poll.looksFurther())) {
+      archive.overrule();
+    }
+    return lossAccepted || archive.givesUpWrites() || reseed.acceptLoss();
+  }
+
+  /** The pools that the archive has told of. */
+  BitSet archivedPools() {
+    return archive.pools();
   }
 
   private void openForReadsIfWanted() {
@@ -403,7 +434,11 @@ public final class Gate {
               : "If any of "
                   + String.join(", ", silent)
                   + " was not reverted, or may have later data, start or reconnect it.")
+          + archive.offer()
           + " To serve what the disks hold now, run: ratchet reopen";
+    }
+    if (poll != null && poll.looksFurther()) {
+      return archive.nextStep(silent);
     }
     if (progress != null && (silent.isEmpty() || siteFirst != null)) {
       return progress.sentence();

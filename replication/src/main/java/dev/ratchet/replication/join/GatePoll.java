@@ -49,6 +49,7 @@ final class GatePoll {
   private final long votersRevision;
   private final Set<String> missing = new LinkedHashSet<>();
   private boolean allReverted;
+  private boolean looksFurther;
   private boolean lostMostVoters;
   private boolean hasVotes;
   private long renewAt;
@@ -114,6 +115,7 @@ final class GatePoll {
     poll.ask(others);
     Map<String, Trust> answers = trustOf(poll.ask(expected));
     missing.clear();
+    looksFurther = false;
     if (answers.isEmpty()) {
       missing.addAll(expected);
     }
@@ -149,6 +151,25 @@ final class GatePoll {
       poll.ask(missing);
     }
     return met && !allReverted;
+  }
+
+  /** Whether every server that has answered was still waiting for its own answers. */
+  boolean heardNoneRunning() {
+    // Safety rule: archive-is-heard.
+    return poll.ask(List.of()).values().stream().noneMatch(it -> it.serving() || it.vouched());
+  }
+
+  /** Asks the servers that the rule can do without, for this turn. */
+  void lookFurther() {
+    looksFurther = true;
+    missing.addAll(unheard());
+    if (searchesEveryone()) {
+      poll.ask(missing);
+    }
+  }
+
+  boolean looksFurther() {
+    return looksFurther;
   }
 
   /**

@@ -117,7 +117,9 @@ public final class OperatorOrders {
       }
       boolean acceptsLoss = gate.acceptLoss();
       if (!self.isEmpty()) {
-        skipPools(noted, acceptsLoss || rival != 0 || membership.restoreMet() != 0);
+        BitSet used = (BitSet) noted.clone();
+        used.or(gate.archivedPools());
+        skipPools(used, acceptsLoss || rival != 0 || membership.restoreMet() != 0);
       }
       membership.forget();
       self.note(

@@ -115,7 +115,11 @@ final class Recovery {
         return false;
       }
       operatorDueAt = cluster.now() + OPERATOR_DELAY;
-      if (acceptDamage() || emptyWhatWasGivenUp() || acceptRevertOfAll() || setClocks()) {
+      if (acceptDamage()
+          || emptyWhatWasGivenUp()
+          || acceptRevertOfAll()
+          || overruleTheArchive()
+          || setClocks()) {
         deadline = cluster.now() + LIMIT;
       } else if (!removedTheDead && declareDeadGone()) {
         removedTheDead = true;
@@ -140,6 +144,20 @@ final class Recovery {
         living.stream()
             .filter(machine -> Cluster.status(machine).nextStep().endsWith("ratchet reopen"))
             .toList();
+    asking.forEach(Machine::reopen);
+    return !asking.isEmpty();
+  }
+
+  /** Only overlapping losses can leave it with what no server holds. */
+  private boolean overruleTheArchive() {
+    List<Machine> asking =
+        living.stream()
+            .filter(machine ->
+                !cluster.envelope.keepsWrites()
+                    && machine.replica() instanceof Replica core
+                    && core.status().nextStep().startsWith("The archive has saved writes"))
+            .toList();
+    asking.forEach(cluster.identities::expectNewIdentity);
     asking.forEach(Machine::reopen);
     return !asking.isEmpty();
   }

@@ -150,6 +150,10 @@ public final class Simulation {
         new Sickness(cluster).run();
         cluster.settle();
       }
+      if (servers <= 7 && random.nextInt(16) == 0) {
+        new ArchiveTrouble(cluster, nemesis).run();
+        cluster.settle();
+      }
     } catch (Violation e) {
       violation = e;
       cluster.world.tell("", e);

@@ -1,5 +1,6 @@
 package dev.ratchet.simulator.world;
 
+import dev.ratchet.replication.join.Testimony;
 import dev.ratchet.replication.port.Layers;
 import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.replication.wire.Message;
@@ -44,6 +45,10 @@ sealed interface Input {
   record Retired() implements Input {}
 
   record Reopened(BitSet noted) implements Input {}
+
+  record Archived(long inStepMillis) implements Input {}
+
+  record Testified(Testimony testimony) implements Input {}
 
   record ToldToSaveAlone() implements Input {}
 }

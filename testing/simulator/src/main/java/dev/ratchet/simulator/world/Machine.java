@@ -456,6 +456,12 @@ public final class Machine {
     }
   }
 
+  void post(Input input) {
+    if (process != null) {
+      process.post(input);
+    }
+  }
+
   public void reopen() {
     reopen(new BitSet());
   }

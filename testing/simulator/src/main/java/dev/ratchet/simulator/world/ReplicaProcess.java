@@ -5,6 +5,7 @@ import static dev.ratchet.simulator.world.Scheduler.SECOND;
 
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.ledger.ArchiveMark;
 import dev.ratchet.replication.log.Beat;
 import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.port.Host;
@@ -482,6 +483,9 @@ final class ReplicaProcess implements Host {
       case Input.Retired() -> core.owner().retire();
       case Input.ToldToSaveAlone() -> core.operator().saveAlone();
       case Input.Reopened(BitSet noted) -> core.operator().reopen(true, noted);
+      case Input.Archived(long millis) ->
+          core.operator().mark(ArchiveMark.IN_STEP.nameIn(core.ledger()), millis);
+      case Input.Testified(var testimony) -> core.archive().hear(testimony);
       case Input.DeclaredGone(String address) -> core.operator().declareGone(address);
       case Input.Asked(SimRequest request) -> {
         if (serving && Arrays.equals(token(), core.token())) {

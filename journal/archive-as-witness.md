@@ -1,0 +1,49 @@
+# The archive as a witness
+
+## The problem
+
+If a storage array puts back every server's disk, no token changes. The disks are then exactly those of a power cut, and no question among the servers can tell the two apart.
+The [archive](archive.md) lies elsewhere and has the later writes, but it only reported the loss, ten seconds after deleted users could sign in again.
+
+The options below were weighed on paper. Only the chosen ones were built.
+
+## Who calls
+
+| Option | Verdict |
+|---|---|
+| The gate calls the archive | No. The archive would need a port, a certificate and an address in every ledger, and an old disk has an old address. |
+| **The archive calls the admin ports** | Chosen. It has that way already. A mark in the ledger tells a gate that a call is due. |
+
+It calls only once no server has heard every site for 2 s. Until then a closed server can reach a running one, so an ordinary revert never meets the archive. The gate's only new work is to look up three marks.
+The archive now says `In step` only when the cluster has the mark. Otherwise a snapshot taken right after those words would not have asked.
+
+## What "they all lack" means
+
+| Option | Verdict |
+|---|---|
+| Each server must hold all that the archive has | No. After a power cut during a WAN cut, each site lacks what the other saved alone, and both would stay closed. |
+| Each must hold its own site's part | No. A head names a run and no site, and an old ledger does not know the later runs. |
+| **The archive intersects what they lack** | Chosen. Each must hold what no other was found to hold. If one serves, nothing is asked, as without an archive. |
+
+Answers count only within one epoch and one round of reopening. Otherwise the first server of a restore from the archive, which holds everything, would open the old disks beside it.
+They must also be later than the start of the run that they speak for: a server that served a second ago may have been put back since. So the archive first asks who waits, then compares, and addresses its word to a run.
+
+An archive that was stopped during a restore or a reopen holds what an operator has given up. The gate ignores its heads.
+
+## The operator's word
+
+A disk that goes on without saved writes uses their USNs again, so it needs a new invocation ID.
+
+| Option | Verdict |
+|---|---|
+| Count as reverted as soon as the archive objects | No. After a true power cut under load, the first of three sites to boot lacks the other two's last writes. It would lose its IDs for nothing. |
+| Mark the reopening, and then take new IDs | No. Each server would come back as a suspect with a mark of its own, and the fence would keep them all apart. |
+| **Take the new ID at the `reopen`, and let its reason carry the word into the next run** | Chosen. That run is a suspect that an operator has accepted, as after a revert of all. |
+
+A server that the command did not reach sees the new mark while it still lacks the archive's heads, and takes a new ID too.
+A `reopen` while the archive is out of reach marks nothing. Most often the power was cut and nothing is lost, and the archive then goes on without a gap. If something was lost, it reports that as before.
+
+## What it cannot do
+
+- An archive that signs in as a person is no witness, since a closed server has no entries that it could trust with a password. It leaves a mark that says so, or each power cut would need an operator.
+- A site that restarts while it is cut off from all others and from the archive cannot know that they kept running. Before, it opened. Now it waits, which is the price of the rule.

@@ -1,0 +1,132 @@
+package dev.ratchet.replication.join;
+
+import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.identity.Suspicion;
+import dev.ratchet.replication.ledger.ArchiveMark;
+import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.ledger.Timeline;
+import dev.ratchet.replication.log.Log;
+import dev.ratchet.replication.record.Position;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gate's wait for the archive. Disks that all went back together look like a power cut, and
+ * only what lies outside them can tell. The archive calls, so no server needs its address.
+ */
+public final class ArchiveWitness {
+  private static final String ROLL_FORWARD =
+      "To roll forward from the archive, stop all servers and run: ratchet restore --whole --archive FOLDER.";
+
+  private final LocalRun self;
+  private final Log log;
+  private final Ledger ledger;
+  private @Nullable Testimony testimony;
+
+  /** The ledger's, when the testimony came. */
+  private long reopeningsThen;
+
+  private boolean overruled;
+  private boolean passed;
+
+  public ArchiveWitness(LocalRun self, Log log) {
+    this.self = self;
+    this.log = log;
+    ledger = log.ledger();
+    overruled = followsReopen();
+  }
+
+  public Testimony.Holding compare(List<Position> heads) {
+    return new Testimony.Holding(
+        self.run(),
+        Timeline.of(ledger),
+        self.isServing(),
+        !passed && self.isNamed() && ArchiveMark.showsWitness(ledger),
+        heads.stream().filter(head -> !ledger.vector().holds(List.of(head))).toList());
+  }
+
+  /** An archive that has missed a restore or a reopen holds only what an operator has given up. */
+  public void hear(Testimony heard) {
+    // Safety rule: archive-is-heard.
+    if (self.beginEvent() && heard.run().equals(self.run())) {
+      reopeningsThen = Timeline.of(ledger).reopenings();
+      testimony =
+          heard.timeline().isBefore(ledger)
+              ? new Testimony(heard.run(), heard.timeline(), List.of(), heard.pools())
+              : heard;
+    }
+  }
+
+  /** Whether a gate that has heard no running server must stay closed. */
+  boolean objects() {
+    // Safety rule: archive-is-heard.
+    return ArchiveMark.showsWitness(ledger) && !overruled && (testimony == null || showsLoss());
+  }
+
+  private boolean showsLoss() {
+    return testimony != null && !ledger.vector().holds(testimony.unheld());
+  }
+
+  /** An operator's word to do without the archive, and without whatever only it holds. */
+  void overrule() {
+    overruled = true;
+  }
+
+  /** Whether that word gives up writes which are known to be missing. */
+  boolean givesUpWrites() {
+    return followsReopen() || (overruled && showsLoss());
+  }
+
+  /** Whether the last run ended so that this one would give them up under a new identity. */
+  boolean followsReopen() {
+    return self.identity().suspect() && self.identity().reason().equals(Suspicion.REOPENED);
+  }
+
+  /** The pools that the archive has named. */
+  BitSet pools() {
+    return testimony == null ? new BitSet() : testimony.pools();
+  }
+
+  /**
+   * A disk that goes on without those writes will use their USNs again, so it gives up its
+   * invocation ID. Until then more may yet arrive. Returns whether the gate must wait for that.
+   */
+  boolean reidentifies() {
+    // Safety rule: archive-is-heard.
+    if (self.identity().suspect()
+        || !showsLoss()
+        || !(overruled || Timeline.of(ledger).reopenings() > reopeningsThen)) {
+      return false;
+    }
+    if (log.durableUsn() >= log.lastUsn()) {
+      self.suspect(overruled ? Suspicion.REOPENED : "the archive has writes that its disk lacks");
+    }
+    return true;
+  }
+
+  void pass() {
+    passed = true;
+  }
+
+  /** The ways on while it {@link #objects}, as sentences. {@code silent} may have later data. */
+  String nextStep(List<String> silent) {
+    String others = String.join(", ", silent);
+    if (testimony == null) {
+      return "No server that answers has kept running, so only the archive can tell a power cut from a restore of every disk. Start or reconnect the archive"
+          + (silent.isEmpty() ? "" : ", or any of " + others + " that has kept running")
+          + ". To serve what the disks hold now, run: ratchet reopen";
+    }
+    return "The archive has saved writes that every server in its reach lacks, as after a restore of all disks, so deleted users may be back. "
+        + (silent.isEmpty()
+            ? ""
+            : "If any of " + others + " may have them, start or reconnect it. ")
+        + ROLL_FORWARD
+        + " To give those writes up, run: ratchet reopen";
+  }
+
+  /** What to add to other advice for a cluster that has lost writes. */
+  String offer() {
+    return ArchiveMark.showsWitness(ledger) ? " " + ROLL_FORWARD : "";
+  }
+}

@@ -1,0 +1,64 @@
+package dev.ratchet.replication.join;
+
+import dev.ratchet.model.ByteReader;
+import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.RunId;
+import dev.ratchet.replication.ledger.Timeline;
+import dev.ratchet.replication.record.Position;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What an archive tells one run that waits at its gate.
+ *
+ * @param timeline the archive's
+ * @param unheld those of the archive's heads that it found on no server
+ * @param pools all that the archive has seen claimed
+ */
+public record Testimony(RunId run, Timeline timeline, List<Position> unheld, BitSet pools) {
+  /**
+   * How one server compares with an archive's heads.
+   *
+   * @param waits whether it has use for a testimony
+   */
+  public record Holding(
+      RunId run, Timeline timeline, boolean serves, boolean waits, List<Position> lacking) {
+    public static Holding read(ByteReader in) {
+      return new Holding(
+          RunId.read(in), Timeline.read(in), in.flag(), in.flag(), in.list(Position::read));
+    }
+
+    public void write(ByteWriter out) {
+      run.write(out);
+      timeline.write(out);
+      out.flag(serves).flag(waits).list(lacking, Position::write);
+    }
+  }
+
+  /** Only answers that were given after that run began can speak for it. */
+  public static Testimony of(
+      Holding waiting, Collection<Holding> answers, Timeline timeline, BitSet pools) {
+    // Safety rule: archive-is-heard.
+    Set<Position> unheld = new HashSet<>(waiting.lacking);
+    for (Holding other : answers) {
+      if (other.timeline.equals(waiting.timeline)) {
+        unheld.retainAll(other.serves ? Set.of() : new HashSet<>(other.lacking));
+      }
+    }
+    return new Testimony(waiting.run, timeline, List.copyOf(unheld), pools);
+  }
+
+  public static Testimony read(ByteReader in) {
+    return new Testimony(
+        RunId.read(in), Timeline.read(in), in.list(Position::read), BitSet.valueOf(in.bytes()));
+  }
+
+  public void write(ByteWriter out) {
+    run.write(out);
+    timeline.write(out);
+    out.list(unheld, Position::write).bytes(pools.toByteArray());
+  }
+}

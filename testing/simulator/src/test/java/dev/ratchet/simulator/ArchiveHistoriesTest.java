@@ -1,0 +1,234 @@
+package dev.ratchet.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.simulator.check.CopiesProveNothing;
+import dev.ratchet.simulator.world.DiskImage;
+import dev.ratchet.simulator.world.Fact;
+import dev.ratchet.simulator.world.Machine;
+import dev.ratchet.simulator.world.SimArchive;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Servers that start together ask the archive whether their disks went back. */
+class ArchiveHistoriesTest {
+  private Story story;
+  private SimArchive archive;
+
+  private void begin(int servers, int sites) {
+    story = Story.inSites(servers, sites);
+    archive = new SimArchive(story.cluster.world);
+    story.seconds(3);
+    story.settle();
+  }
+
+  @Test
+  void aRestoreOfEveryDiskWaitsForAnOperatorWhoseWordGivesEachANewIdentity() {
+    begin(3, 1);
+    restoreAllAfterAWrite();
+    requireClosed();
+    assertThat(story.status("B").nextStep())
+        .contains("The archive has saved writes", "ratchet restore --whole --archive")
+        .endsWith("run: ratchet reopen");
+
+    all().forEach(story.cluster.identities::expectNewIdentity);
+    story.server("B").reopen();
+
+    awaitAll();
+    story.save("A");
+    story.settle();
+  }
+
+  @Test
+  void allMayBeReopenedAtOnce() {
+    begin(4, 2);
+    restoreAllAfterAWrite();
+    requireClosed();
+
+    all().forEach(story.cluster.identities::expectNewIdentity);
+    all().forEach(Machine::reopen);
+
+    awaitAll();
+    story.settle();
+  }
+
+  @Test
+  void withoutTheArchiveTheyWaitForIt() {
+    begin(3, 1);
+    restoreAllAfterAWrite();
+    archive.setRunning(false);
+
+    requireClosed();
+    assertThat(story.status("A").nextStep())
+        .contains("Start or reconnect the archive")
+        .endsWith("run: ratchet reopen");
+  }
+
+  @Test
+  void aPowerCutEndsWithTheArchivesWordOrAnOperatorsAndKeepsEachIdentity() {
+    begin(3, 1);
+    List<UUID> before = invocationIds();
+    archive.setRunning(false);
+    cutPower(all());
+    requireClosed();
+    archive.setRunning(true);
+    awaitAll();
+
+    archive.setRunning(false);
+    cutPower(all());
+    requireClosed();
+    story.server("A").reopen();
+    awaitAll();
+
+    assertThat(invocationIds()).isEqualTo(before);
+  }
+
+  @Test
+  void aServerThatKeptRunningMakesTheArchiveNeedless() {
+    begin(7, 1);
+    archive.setRunning(false);
+    story.revert("A", story.snapshot("A"));
+    story.until(story.server("A")::serving);
+
+    cutPower(all().subList(0, 6));
+
+    awaitAll();
+  }
+
+  @Test
+  void oneDiskThatWasNotRestoredOpensTheOthers() {
+    begin(3, 1);
+    Map<Machine, DiskImage> disks = snapshots();
+    disks.remove(story.server("C"));
+    Fact write = saveAndArchive("A");
+    story.server("C").losePower();
+    restore(disks);
+    requireClosed();
+
+    story.server("C").start();
+
+    awaitAll();
+    assertThat(story.shows("A", write)).isTrue();
+  }
+
+  @Test
+  void sitesThatAreCutOffFromEachOtherOpenIfTogetherTheyHaveAll() {
+    begin(6, 2);
+    story.network("ACE BDF");
+    story.seconds(8);
+    saveAndArchive("A");
+    saveAndArchive("B");
+
+    cutPower(all());
+
+    awaitAll();
+  }
+
+  @Test
+  void aSiteThatIsCutOffOpensOnTheWordThatAnotherServes() {
+    begin(9, 3);
+    story.network("ADG BEH CFI");
+    story.seconds(8);
+    saveAndArchive("C");
+    story.cluster.site("site2").forEach(Machine::losePower);
+
+    cutPower(story.cluster.site("site0"));
+
+    story.until(story.server("A")::serving);
+  }
+
+  @Test
+  void aRevertedArchiveObjectsOnlyToDisksThatAreOlderStill() {
+    begin(3, 1);
+    Map<Machine, DiskImage> oldest = snapshots();
+    saveAndArchive("A");
+    SimArchive.Folder older = archive.snapshot();
+    saveAndArchive("A");
+
+    archive.revert(older);
+    cutPower(all());
+    awaitAll();
+
+    archive.revert(older);
+    restore(oldest);
+    requireClosed();
+  }
+
+  @Test
+  void anArchiveThatMissedAReopenDoesNotAskForItAgain() {
+    begin(3, 1);
+    restoreAllAfterAWrite();
+    requireClosed();
+    archive.setRunning(false);
+    all().forEach(Machine::reopen);
+    awaitAll();
+
+    cutPower(all());
+    archive.setRunning(true);
+
+    awaitAll();
+  }
+
+  @Test
+  void aServerOfAWholeRestoreDoesNotSpeakForTheOldDisks() {
+    begin(5, 1);
+    Map<Machine, DiskImage> disks = snapshots();
+    saveAndArchive("A");
+    DiskImage backup = story.snapshot("E");
+    disks.remove(story.server("E"));
+    story.network("ABCD E");
+
+    restore(disks);
+    story.server("E").restoreWhole(backup, story.cluster.world.random);
+    story.server("E").start();
+
+    requireClosed();
+  }
+
+  private Fact saveAndArchive(String server) {
+    Fact write = story.save(server);
+    story.seconds(2);
+    return write;
+  }
+
+  private void restoreAllAfterAWrite() {
+    Map<Machine, DiskImage> disks = snapshots();
+    saveAndArchive("A");
+    restore(disks);
+  }
+
+  private void restore(Map<Machine, DiskImage> disks) {
+    disks.forEach((machine, disk) -> story.cluster.restore(machine, disk.copy(), "an old disk"));
+  }
+
+  private static void cutPower(List<Machine> machines) {
+    machines.forEach(Machine::losePower);
+    machines.forEach(Machine::start);
+  }
+
+  private void requireClosed() {
+    story.seconds(12);
+    CopiesProveNothing.requireClosed(all());
+  }
+
+  private void awaitAll() {
+    story.until(() -> all().stream().allMatch(Machine::serving));
+  }
+
+  private Map<Machine, DiskImage> snapshots() {
+    Map<Machine, DiskImage> disks = new LinkedHashMap<>();
+    all().forEach(machine -> disks.put(machine, machine.snapshotDisk()));
+    return disks;
+  }
+
+  private List<UUID> invocationIds() {
+    return all().stream().map(machine -> machine.replica().invocationId()).toList();
+  }
+
+  private List<Machine> all() {
+    return story.cluster.living();
+  }
+}
