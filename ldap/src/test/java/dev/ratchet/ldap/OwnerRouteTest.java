@@ -271,4 +271,32 @@ class OwnerRouteTest extends OneClinic {
     assertThat(after.getAttributeValueAsLong("uSNChanged"))
         .isEqualTo(followed ? 0 : entry(9).usnChanged());
   }
+
+  @Test
+  void postReadOfAGroupHasNoDateThatMayBeALaterWrites() throws Exception {
+    String group = "cn=dated," + BASE;
+    admin.add("dn: " + group, "objectClass: groupOfNames", "member: " + user(9));
+    AtomicInteger trips = new AtomicInteger();
+    owner.route =
+        request -> {
+          if (trips.incrementAndGet() == 2) {
+            assertThatCode(
+                    () -> {
+                      try (LDAPConnection other = clinic.admin()) {
+                        other.modify(group, new Modification(ModificationType.REPLACE, "ou", "9"));
+                      }
+                    })
+                .doesNotThrowAnyException();
+          }
+          owner.forward(request);
+        };
+    ModifyRequest write =
+        new ModifyRequest(group, new Modification(ModificationType.REPLACE, "description", "d"));
+    write.setControls(
+        new AssertionRequestControl("(cn=*)"), new PostReadRequestControl("modifyTimestamp"));
+
+    var after = PostReadResponseControl.get(admin.modify(write)).getEntry();
+
+    assertThat(after.getAttributeValueAsDate("modifyTimestamp")).hasTime(0);
+  }
 }

@@ -83,6 +83,27 @@ final class RelayedWritesTest {
     clinic.block(List.of());
   }
 
+  @Test
+  void postReadGivesThisServersDateOfAGroup() throws Exception {
+    for (Machine other : hospital.full) {
+      clinic.block(List.of(other));
+      Hospital.eventually(() -> assertThat(clinic.source()).isNotEqualTo(other));
+      clinic.catchUp();
+      try (LDAPConnection client = clinic.connectAs("admin")) {
+        String[] dates = {"modifyTimestamp", "whenChanged"};
+        ModifyRequest write = describe("staff", "dated");
+        write.setControls(
+            new AssertionRequestControl("(objectClass=*)"), new PostReadRequestControl(dates));
+        LDAPResult[] result = new LDAPResult[1];
+        assertThat(onceTaken(() -> result[0] = client.modify(write))).isEqualTo(ResultCode.SUCCESS);
+
+        assertThat(PostReadResponseControl.get(result[0]).getEntry().getAttributes())
+            .containsExactlyInAnyOrderElementsOf(client.getEntry(dn("staff"), dates).getAttributes());
+      }
+    }
+    clinic.block(List.of());
+  }
+
   /** Another server's value would pass it. Only one of the sources is the owner. */
   @Test
   void aFalseOneFailsWhicheverServerIsTheSource() throws Exception {

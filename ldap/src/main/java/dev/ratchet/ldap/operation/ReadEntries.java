@@ -2,6 +2,7 @@ package dev.ratchet.ldap.operation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.ldap.message.LdapReply;
@@ -17,6 +18,10 @@ import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.route.NumberCheck;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -25,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** Edits the entries in a reply's read controls (RFC 4527) on their way between two servers. */
 final class ReadEntries {
   private static final String NUMBER = Types.USN_CHANGED.name();
-
-  /** No entry that has been written has this uSNChanged. */
-  private static final long NO_NUMBER = 0;
 
   private ReadEntries() {}
 
@@ -41,61 +43,86 @@ final class ReadEntries {
   }
 
   /**
-   * Replaces the writer's uSNChanged, for a write that this server shows. The number that is read
-   * here is that write's if the writer, which has all that this server has, still has its own. Any
-   * other number could let the client's next assertion pass over a write that it has not seen.
+   * Replaces the writer's uSNChanged and its date of a group, for a write that this server shows.
+   * What is read here is that write's if the writer, which has all that this server has, still has
+   * its own. Any other value could let the client's next assertion pass over an unseen write.
    */
   static CompletableFuture<LdapReply> withOwnNumber(
       LdapReply reply,
       ServingRun run,
       SessionToken writer,
       Function<NumberCheck, CompletableFuture<Boolean>> ask) {
-    reply.editControl(RequestControl.PRE_READ.oid, entry -> numbered(entry, NO_NUMBER));
-    if (!(reply.control(RequestControl.POST_READ.oid) instanceof byte[] after
-        && numberIn(after) instanceof Long theirs)) {
+    reply.editControl(
+        RequestControl.PRE_READ.oid, entry -> with(entry, Map.of(NUMBER, unknown(NUMBER))));
+    if (!(reply.control(RequestControl.POST_READ.oid) instanceof byte[] after)
+        || NumberCheck.OWN_ATTRIBUTES.stream().allMatch(name -> valueIn(after, name) == null)) {
       return completedFuture(reply);
     }
     return completedFuture(after)
-        .thenComposeAsync(
-            _ -> {
-              if (run.replica.format() >= Format.SIXTH
-                  && run.directory.get(nameOf(after)) instanceof Entry entry) {
-                long own = entry.usnChanged();
-                return ask.apply(new NumberCheck(writer, entry.id(), theirs))
-                    .thenApply(holds -> holds ? own : NO_NUMBER);
-              }
-              return completedFuture(NO_NUMBER);
-            },
-            run.pool)
+        .thenComposeAsync(_ -> ownValues(after, run, writer, ask), run.pool)
         // The write is saved, whatever has gone wrong since.
-        .exceptionally(_ -> NO_NUMBER)
-        .thenApply(
-            own -> reply.editControl(RequestControl.POST_READ.oid, entry -> numbered(entry, own)));
+        .exceptionally(_ -> Map.of(NUMBER, unknown(NUMBER)))
+        .thenApply(own -> reply.editControl(RequestControl.POST_READ.oid, entry -> with(entry, own)));
+  }
+
+  private static CompletableFuture<Map<String, byte[]>> ownValues(
+      byte[] after,
+      ServingRun run,
+      SessionToken writer,
+      Function<NumberCheck, CompletableFuture<Boolean>> ask) {
+    Entry entry = run.directory.get(nameOf(after));
+    List<String> names =
+        (entry != null && entry.row().isGroup() ? NumberCheck.OWN_ATTRIBUTES : List.of(NUMBER))
+            .stream().filter(name -> valueIn(after, name) != null).toList();
+    Map<String, byte[]> unknown = names.stream().collect(toMap(name -> name, ReadEntries::unknown));
+    if (entry == null || names.isEmpty() || run.replica.format() < Format.SIXTH) {
+      return completedFuture(unknown);
+    }
+    Map<String, byte[]> own =
+        names.stream()
+            .collect(toMap(name -> name, name -> entry.values(entry.schema().attr(name)).getFirst()));
+    byte[] theirs = Objects.requireNonNull(valueIn(after, names.getFirst()));
+    return ask.apply(new NumberCheck(writer, entry.id(), theirs))
+        .exceptionally(_ -> false)
+        .thenApply(holds -> holds ? own : unknown);
+  }
+
+  /** No entry that has been written has this value. */
+  private static byte[] unknown(String name) {
+    return (name.equals(NUMBER) ? "0" : "19700101000000.0Z").getBytes(UTF_8);
   }
 
   private static Dn nameOf(byte[] entry) {
     return Dn.of(new BerReader(entry).enter(Tag.SEARCH_ENTRY).text(Tag.OCTETS));
   }
 
-  private static @Nullable Long numberIn(byte[] entry) {
+  private static byte @Nullable [] valueIn(byte[] entry, String name) {
     BerReader in = new BerReader(entry).enter(Tag.SEARCH_ENTRY);
     in.enter(Tag.OCTETS);
     for (BerReader attributes = in.enter(Tag.SEQUENCE); attributes.hasMore(); ) {
       BerReader attribute = attributes.enter(Tag.SEQUENCE);
-      if (attribute.text(Tag.OCTETS).equalsIgnoreCase(NUMBER)) {
-        return Long.valueOf(attribute.enter(Tag.SET).text(Tag.OCTETS));
+      if (attribute.text(Tag.OCTETS).equalsIgnoreCase(name)) {
+        return attribute.enter(Tag.SET).octets(Tag.OCTETS);
       }
     }
     return null;
   }
 
-  private static byte[] numbered(byte[] entry, long number) {
+  private static byte[] with(byte[] entry, Map<String, byte[]> values) {
+    Map<String, byte[]> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    byName.putAll(values);
+    return edit(
+        entry,
+        (name, held) -> byName.get(name) instanceof byte[] value ? attribute(name, value) : held);
+  }
+
+  private static byte[] attribute(String name, byte[] value) {
     BerWriter out = new BerWriter(64);
-    out.text(Tag.OCTETS, NUMBER);
+    out.text(Tag.OCTETS, name);
     int values = out.begin(Tag.SET);
-    out.octets(Tag.OCTETS, Long.toString(number).getBytes(UTF_8));
+    out.octets(Tag.OCTETS, value);
     out.end(values);
-    return edit(entry, (name, held) -> name.equalsIgnoreCase(NUMBER) ? out.toArray() : held);
+    return out.toArray();
   }
 
   /** {@code edit} gets each attribute's name and encoding, and gives null to leave it out. */

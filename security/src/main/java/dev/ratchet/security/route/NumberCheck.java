@@ -7,15 +7,22 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.SessionToken;
+import dev.ratchet.schema.Types;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the server that made a write whether its entry still has the uSNChanged that the write gave
+ * Asks the server that made a write whether its entry still has the uSNChanged, or the date, that the write gave
  * it. It travels in the place of a write, and to the owner only from format 6 on.
  *
  * @param writer any point in that server's journal, since no other's numbers count
  */
-public record NumberCheck(SessionToken writer, long entryId, long number) {
+public record NumberCheck(SessionToken writer, long entryId, byte[] value) {
+  /** What each server gives an entry, or only a group, for itself. The most exact comes first. */
+  public static final List<String> OWN_ATTRIBUTES =
+      List.of(Types.USN_CHANGED.name(), Types.MODIFY_TIMESTAMP.name(), "whenChanged");
+
   /**
    * That of an LDAP compare, as which it is framed. A read-only server does not know the cluster's
    * format, and a source of release 0.7.0 answers a compare with a plain refusal.
@@ -29,12 +36,12 @@ public record NumberCheck(SessionToken writer, long entryId, long number) {
       return null;
     }
     ByteReader in = new ByteReader(frame.bytes());
-    return new NumberCheck(SessionToken.decode(in.bytes()), in.fixed64(), in.varLong());
+    return new NumberCheck(SessionToken.decode(in.bytes()), in.fixed64(), in.bytes());
   }
 
   /** A length of under 128 is written as in BER. */
   public byte[] encode() {
-    ByteWriter out = new ByteWriter().bytes(writer.encode()).fixed64(entryId).varLong(number);
+    ByteWriter out = new ByteWriter().bytes(writer.encode()).fixed64(entryId).bytes(value);
     return new ByteWriter().unsignedByte(TAG).bytes(out.toArray()).toArray();
   }
 
@@ -42,7 +49,9 @@ public record NumberCheck(SessionToken writer, long entryId, long number) {
     boolean holds =
         writer.run().equals(replica.sessionToken(0).run())
             && directory.get(entryId) instanceof Entry entry
-            && entry.usnChanged() == number;
+            && OWN_ATTRIBUTES.stream()
+                .flatMap(name -> entry.values(entry.schema().attr(name)).stream())
+                .anyMatch(held -> Arrays.equals(held, value));
     return Reply.of(holds ? ResultCode.COMPARE_TRUE : ResultCode.COMPARE_FALSE, "");
   }
 }
