@@ -332,7 +332,9 @@ public final class Log {
             self.isServing() ? 1 : GATE_SUMMARY_FACTOR,
             ledger.vector().size() / RUNS_PER_SUMMARY_FACTOR);
     long every = factor * self.tuning().summaryEveryChanges();
+    // A summary names the journal's run, and copied files may wait for their first.
     if (summary == null
+        && ledger.lineage().current() != null
         && (summaryWanted || isStoreAhead() || ledger.changesSinceSummary() >= every)) {
       summaryWanted = false;
       summary = new Summary(ticket, ledger.summarize(), ledger.trimmedUsn());

@@ -1,8 +1,12 @@
 package dev.ratchet.simulator;
 
+import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.replication.wire.Message.Pulse;
+import dev.ratchet.simulator.cluster.Cluster;
+import dev.ratchet.simulator.world.Conditions;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
@@ -21,6 +25,33 @@ class StartHistoriesTest {
     assertThat(story.staysAtGate("D") && story.staysAtGate("E")).isTrue();
     assertThat(story.status("D").waitingFor()).containsExactlyInAnyOrder("s0", "s1", "s2");
     story.settle();
+  }
+
+  @Test
+  void copiedFilesThatAreDueASummaryWaitAloneForTheirFirstRun() {
+    Tuning usual = Tuning.DEFAULT;
+    Tuning eager =
+        new Tuning(
+            usual.retentionMillis(),
+            0,
+            usual.poolSize(),
+            usual.poolCount(),
+            usual.bulkBacklog(),
+            usual.healBacklog(),
+            usual.bulkSlots(),
+            usual.bulkBytesPerSecond(),
+            usual.probationMillis(),
+            usual.voterPatienceMillis(),
+            usual.expiryMillis(),
+            usual.timing());
+    Cluster cluster = new Cluster(1, Conditions.CALM, eager, true);
+    cluster.found(3, 1, Cluster.Start.COPIED, Cluster.poolsTaken(1));
+    Machine copy = cluster.machine("s1");
+    copy.start();
+
+    assertThat(cluster.runUntil(copy::serving, SECOND)).isFalse();
+    cluster.settle();
+    assertThat(copy.snapshotDisk().summaryBytes()).isPositive();
   }
 
   @Test
