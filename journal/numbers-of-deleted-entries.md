@@ -30,4 +30,4 @@ The notes are the store's own. They are in no change, layer or digest, and 0.6.0
 - A key for each such number, for good.
 - After the upgrade each server reads its recycle bin once. An add that needs a number waits for that, and gets busy (51) if it takes over 10 s.
 - Numbers of entries that an earlier release has purged are not known.
-- A number that is set by hand on an entry which another server has already deleted can be missed until the next fold, if it arrives among over 10,000 changes. So can one that a deleted entry has only in its name, after a conflict took the value away.
+- After over 10,000 changes, the chore also lists the deletes of the older layers, since [a number can come after its entry's delete](bugs/number-that-comes-after-a-delete-is-given-again.md).

@@ -113,16 +113,27 @@ final class HeldNumbers {
 
   /**
    * A number in the base stays in the index until the fold that notes it. So of the millions that a
-   * mount may delete, only those are looked up whose rows in the levels have a number.
+   * mount may delete, only those are looked up whose rows in the levels may have a number.
    */
   long[] toNote(long fromUsn) {
     long[] above =
-        database.above(levels ->
-            new Ids()
-                .addAll(levels.having(Tombstones.inLevels(levels, fromUsn), this::isNumber))
-                .addAll(levels.since(fromUsn).entries(EntryEvent.UNTIDIED))
-                .toArray());
+        database.above(levels -> {
+          Levels recent = levels.since(fromUsn);
+          return new Ids()
+              .addAll(numbered(levels, Tombstones.inLevels(levels, fromUsn)))
+              .addAll(numbered(recent, Tombstones.deletedEarlier(levels, fromUsn)))
+              .addAll(recent.entries(EntryEvent.UNTIDIED))
+              .toArray();
+        });
     return new Ids().addAll(above).addAll(Tombstones.inBase(published, fromUsn)).sorted();
+  }
+
+  /** A rename that races the removal of its value leaves a number that only the name has. */
+  private long[] numbered(Levels levels, long[] ids) {
+    return new Ids()
+        .addAll(levels.having(ids, this::isNumber))
+        .addAll(levels.among(ids, EntryEvent.RENAMED))
+        .toArray();
   }
 
   private boolean isNumber(String attribute) {

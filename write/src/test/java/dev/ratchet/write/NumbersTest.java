@@ -3,6 +3,7 @@ package dev.ratchet.write;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static dev.ratchet.write.fixture.WritableStore.unit;
+import static java.util.Locale.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.Filter;
@@ -10,7 +11,9 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.fixture.Transfers;
 import dev.ratchet.directory.index.DeletedNumbers;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Name;
 import dev.ratchet.state.change.Op;
 import dev.ratchet.store.Family;
 import dev.ratchet.store.KeyValueBatch;
@@ -18,7 +21,9 @@ import dev.ratchet.write.fixture.WritableStore;
 import dev.ratchet.write.request.WriteOptions;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -122,15 +127,56 @@ class NumbersTest {
       server.directory.tidy();
     }
     server.save(WritableStore.delete("cn=leaver,o=h"));
+    mergeLayers();
+
+    HeldNumbers held = server.writer.numbers().held;
+    held.catchUp().join();
+    assertThat(held.contains(Types.GID_NUMBER, Numbers.text(FIRST + 1))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatGetsItAmongManyChangesAfterItsDelete(boolean onlyInItsName) {
+    server.save("dn: cn=leaver,o=h|objectClass: device");
+    long leaver = server.entry("cn=leaver,o=h").id();
+    long bob = server.entry(BOB).id();
+    server.save(WritableStore.delete("cn=leaver,o=h"));
+    server.directory.flush();
+    HeldNumbers held = server.writer.numbers().held;
+    held.catchUp().join();
+
+    server.core.pass(1000);
+    byte[] number = Numbers.text(FIRST + 1);
+    String rdn = "gidNumber=" + (FIRST + 1);
+    List<Edit> gives = List.of(new Edit.Value("gidNumber", number, true));
+    if (onlyInItsName) {
+      Name name = new Name(EntryId.BASE, rdn, rdn.toLowerCase(ROOT));
+      server.core.originate(new Op.Rename(leaver, name, gives));
+      server.core.pass(1);
+      server.core.originate(
+          new Op.Modify(leaver, List.of(new Edit.Replace("gidNumber", List.of()))));
+    } else {
+      server.core.originate(new Op.Modify(leaver, gives));
+    }
+    Edit edit = new Edit.Replace("title", List.of(number));
+    server.core.originate(
+        LongStream.rangeClosed(1, 10_001)
+            .mapToObj(i -> new Op.Modify(bob + (i << 8), List.of(edit)))
+            .toArray(Op[]::new));
+    server.directory.flush();
+    held.catchUp().join();
+    mergeLayers();
+    held.catchUp().join();
+
+    assertThat(held.contains(Types.GID_NUMBER, number)).isTrue();
+  }
+
+  private void mergeLayers() {
     for (int i = 0; i < 8; i++) {
       server.save("dn: cn=pump" + i + ",o=h|objectClass: device");
       server.directory.flush();
     }
     server.directory.upkeep().mergeLayers();
-
-    HeldNumbers held = server.writer.numbers().held;
-    held.catchUp().join();
-    assertThat(held.contains(Types.GID_NUMBER, Numbers.text(FIRST + 1))).isTrue();
   }
 
   @Test

@@ -49,4 +49,18 @@ public final class Tombstones {
             .addAll(levels.entries(EntryEvent.UNTIDIED))
             .sorted();
   }
+
+  /**
+   * Where {@link #inLevels} gives only the entries that were deleted from that position on, these
+   * are the others that may have changed since and lost their keys in a layer.
+   */
+  public static long[] deletedEarlier(Levels all, long journalUsn) {
+    Levels levels = all.since(journalUsn);
+    return levels.changedSince(journalUsn, 0, new Ids(), FEW_CHANGES)
+        ? new long[0]
+        : new Ids()
+            .addAll(Ids.without(all.entries(EntryEvent.DELETED), levels.entries(EntryEvent.DELETED)))
+            .addAll(levels.entries(EntryEvent.KEYLESS))
+            .sorted();
+  }
 }
