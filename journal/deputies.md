@@ -51,4 +51,4 @@ While reading that rule we saw that it asked for an outside voter of the settled
 
 ## What remains
 
-A site still saves alone if it reaches neither most voters nor any deputy, but only some other server: a clone of under a day, a site beyond its two, or a server that joined after the last outside voter and deputy had died. By the argument above, each server that we add there is one more that can keep a reverted site closed.
+A site still saves alone if it reaches neither most voters nor any deputy, but only some other server: a clone of under a day, a site beyond its two, [a site that has been absent](bugs/a-site-saves-alone-beside-a-reachable-site.md), or a server that joined after the last outside voter and deputy had died. By the argument above, each server that we add there is one more that can keep a reverted site closed.

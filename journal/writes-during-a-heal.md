@@ -47,7 +47,7 @@ The site then has thousands of writes at risk already, and `status --safe-to-rev
 ## What it costs
 
 A site that is lost during such a heal loses the writes of the heal too, whose answers had said so. Before, those would have waited or failed.
-So the promise that a backlog never makes a site save alone no longer holds for a long one from a cut. `SavedInTwoSites` excuses just that: a site that gathered so many changes in a cut, while its changes have queued ever since, and for 2 s more.
+So the promise that a backlog never makes a site save alone no longer holds for a long one from a cut. `SavedInTwoSites` excuses just that: a site that gathered so many changes in a cut, while its changes have queued ever since, and for 2 s more. It ends that excuse when the rule does, to within the first confirmation's delay.
 
 A server that restarted during the cut has no confirmation to count from, and takes its backlog to be long. One that starts after the heal was never alone, and its writes wait.
 

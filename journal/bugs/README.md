@@ -1115,6 +1115,7 @@
 - [A domain's negated term found nobody](negated-term-of-a-domain-finds-nobody.md)
 - [A new description brought back a deleted value](new-description-brings-back-a-deleted-value.md)
 - [A new description brought back a DN value, with no cut](new-description-brings-back-a-dn-value-with-no-cut.md)
+- [A number that came after its entry's delete was given again](number-that-comes-after-a-delete-is-given-again.md)
 - [numSubordinates was never returned](numsubordinates-is-never-returned.md)
 - [An old grant answers a new ask](old-grant-answers-a-new-ask.md)
 - [A reset connection let a server show an old value](old-value-after-one-connection-breaks.md)
@@ -1133,6 +1134,7 @@
 - [A server that is removed during a cut signs in deleted users](server-that-is-removed-in-a-cut-signs-in-deleted-users.md)
 - [A server without the cluster's time signed in an account that had ended](server-without-the-clusters-time-signs-in-an-ended-account.md)
 - [A sign-in in a cut does not end the source's count of typos](sign-in-in-a-cut-does-not-end-the-sources-count.md)
+- [A server with a long journal that no run had written threw at its start](summary-before-the-first-run.md)
 - [Servers that a writer had not counted stood in for it](uncounted-server-stands-in.md)
 - [The upgrade ended a role that had been widened on purpose](upgrade-voids-rules-that-were-widened.md)
 - [A server that warmed up had its clients cut off](warming-up-cut-clients-off.md)

@@ -98,7 +98,8 @@ final class RelayedWritesTest {
         assertThat(onceTaken(() -> result[0] = client.modify(write))).isEqualTo(ResultCode.SUCCESS);
 
         assertThat(PostReadResponseControl.get(result[0]).getEntry().getAttributes())
-            .containsExactlyInAnyOrderElementsOf(client.getEntry(dn("staff"), dates).getAttributes());
+            .containsExactlyInAnyOrderElementsOf(
+                client.getEntry(dn("staff"), dates).getAttributes());
       }
     }
     clinic.block(List.of());

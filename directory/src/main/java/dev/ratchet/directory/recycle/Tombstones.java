@@ -59,7 +59,8 @@ public final class Tombstones {
     return levels.changedSince(journalUsn, 0, new Ids(), FEW_CHANGES)
         ? new long[0]
         : new Ids()
-            .addAll(Ids.without(all.entries(EntryEvent.DELETED), levels.entries(EntryEvent.DELETED)))
+            .addAll(
+                Ids.without(all.entries(EntryEvent.DELETED), levels.entries(EntryEvent.DELETED)))
             .addAll(levels.entries(EntryEvent.KEYLESS))
             .sorted();
   }

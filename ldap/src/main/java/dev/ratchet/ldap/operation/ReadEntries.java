@@ -62,7 +62,8 @@ final class ReadEntries {
         .thenComposeAsync(_ -> ownValues(after, run, writer, ask), run.pool)
         // The write is saved, whatever has gone wrong since.
         .exceptionally(_ -> Map.of(NUMBER, unknown(NUMBER)))
-        .thenApply(own -> reply.editControl(RequestControl.POST_READ.oid, entry -> with(entry, own)));
+        .thenApply(
+            own -> reply.editControl(RequestControl.POST_READ.oid, entry -> with(entry, own)));
   }
 
   private static CompletableFuture<Map<String, byte[]>> ownValues(
@@ -80,7 +81,8 @@ final class ReadEntries {
     }
     Map<String, byte[]> own =
         names.stream()
-            .collect(toMap(name -> name, name -> entry.values(entry.schema().attr(name)).getFirst()));
+            .collect(
+                toMap(name -> name, name -> entry.values(entry.schema().attr(name)).getFirst()));
     byte[] theirs = Objects.requireNonNull(valueIn(after, names.getFirst()));
     return ask.apply(new NumberCheck(writer, entry.id(), theirs))
         .exceptionally(_ -> false)

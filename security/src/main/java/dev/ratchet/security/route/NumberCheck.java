@@ -13,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the server that made a write whether its entry still has the uSNChanged, or the date, that the write gave
- * it. It travels in the place of a write, and to the owner only from format 6 on.
+ * Asks the server that made a write whether its entry still has the uSNChanged, or the date, that
+ * the write gave it. It travels in the place of a write, and to the owner only from format 6 on.
  *
  * @param writer any point in that server's journal, since no other's numbers count
  */

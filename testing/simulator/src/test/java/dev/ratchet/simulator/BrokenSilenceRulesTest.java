@@ -65,6 +65,21 @@ class BrokenSilenceRulesTest extends BrokenRules {
             "LongBacklogHistoriesTest.writesAreSavedAloneUntilTheBacklogHasCrossedAndNoneWaitsLong",
             new Patch("LongBacklog", "lasts && copy.usn() >= lapUsn", "false")),
         rule(
+            "a site goes on saving alone for no longer than it was alone",
+            SavedInTwoSites.NAME,
+            "LongBacklogHistoriesTest.aSiteGoesOnSavingAloneForNoLongerThanItWasAlone",
+            new Patch("LongBacklog", "self.now() < endsAt", "self.now() < endsAt + 3000")),
+        rule(
+            "a site that loses its second site saves in the third",
+            SavedInTwoSites.NAME,
+            "DeputyHistoriesTest.theLossOfOneOfThreeSitesLeavesTheOthersSavingInTwo",
+            new Patch(
+                "RemoteWitnesses",
+                "return !peer.isLocal() && counted",
+                "return peer.hello().site().equals(\"site0\") != self.settings().site().equals(\"site0\") && counted"),
+            new Patch(
+                "RemoteWitnesses", "(isDeputy(peer.address()) || areVotersInReach())", "false")),
+        rule(
             "a site with no link in the tree takes a detour",
             SitesStayLinked.NAME,
             "WanFailoverHistoriesTest.threeDeadServersOfOneSiteCutNoOtherOff",

@@ -83,6 +83,56 @@ class DeputyHistoriesTest {
     story.settle();
   }
 
+  @Test
+  void theLossOfOneOfThreeSitesLeavesTheOthersSavingInTwo() {
+    Story story = Story.inSites(9, 3);
+    story.seconds(3);
+    story.network("ADG BCEFHI");
+
+    assertThat(story.attempt("E").outcome()).isEqualTo(Outcome.SAVED);
+    assertThat(story.attempt("F").outcome()).isEqualTo(Outcome.SAVED);
+    story.settle();
+  }
+
+  /** The next two histories leave the same disks in reach. See journal/deputies.md. */
+  @Test
+  void aSiteWhoseOnlyWayOutIsALongAbsentSiteSaysThatItSavesAlone() {
+    Story story = afterALongCutOfTheThirdSite();
+    story.network("ADG BCEFHI");
+    story.seconds(6);
+
+    SimRequest write = story.attempt("E");
+    assertThat(write.outcome()).isEqualTo(Outcome.SAVED_ALONE);
+    story.until(() -> story.shows("F", write.fact()));
+    assertThat(story.attempt("F").outcome()).isEqualTo(Outcome.SAVED);
+    story.cluster.heal();
+    story.seconds(5);
+    assertThat(story.attempt("E").outcome()).isEqualTo(Outcome.SAVED);
+    story.settle();
+  }
+
+  @Test
+  void aRevertedSiteDoesNotWaitForALongAbsentSite() {
+    Story story = afterALongCutOfTheThirdSite();
+    List<String> site = List.of("B", "E", "H");
+    List<DiskImage> snapshots = site.stream().map(story::snapshot).toList();
+    Fact write = story.save("E");
+    site.forEach(server -> story.revert(server, snapshots.get(site.indexOf(server))));
+
+    story.until(() -> story.shows("E", write));
+    story.settle();
+  }
+
+  /** The site CFI is no deputy of BEH any more, and its vote has gone to ADG. */
+  private static Story afterALongCutOfTheThirdSite() {
+    Story story = Story.inSites(9, 3, Story.Setting.IMPATIENT_VOTERS);
+    story.seconds(2);
+    story.network("ABDEGH CFI");
+    story.seconds(13);
+    assertThat(story.voters("E")).isEqualTo("ABDEG");
+    return story;
+  }
+
   private static Story twoSites() {
     Story story = Story.inSites(8, 2);
     story.seconds(15);

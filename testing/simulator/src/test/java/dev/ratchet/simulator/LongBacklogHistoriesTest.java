@@ -41,7 +41,9 @@ class LongBacklogHistoriesTest {
     story.seconds(1.5);
     SimRequest write = story.send("C", SimEdit.Kind.MODIFY);
     story.seconds(2);
-    assertThat(write.answered()).isFalse();
+    SimRequest later = story.send("C", SimEdit.Kind.MODIFY);
+    story.seconds(0.2);
+    assertThat(List.of(write, later)).noneMatch(SimRequest::answered);
 
     story.until(write::answered);
     assertThat(write.outcome()).isEqualTo(Outcome.SAVED);

@@ -129,8 +129,10 @@ public final class SavedInTwoSites implements Observer {
     // A server counts whole milliseconds.
     long silence = SILENCE - MILLISECOND;
     return !machine.refusesWhenCutOff()
-        && (troubles.hasLongBacklog(machine)
+        && !troubles.keepsItsDeputies(machine.site())
+        && (troubles.hasLongBacklog(machine, replica)
             || (troubles.duration(machine.site()) >= silence
+                && troubles.unconfirmedFor(replica) >= silence
                 && machine.now() - confirmedAt.getOrDefault(replica, 0L) >= silence));
   }
 

@@ -36,6 +36,26 @@ final class Troubles {
 
   private static final long NONE = Long.MAX_VALUE;
 
+  /** A site's deputies are the members of two others. */
+  private static final int SITES_THAT_ALL_DEPUTISE = 3;
+
+  /** What one serving run has had confirmed by another site. Each confirmation ends a silence. */
+  private static final class Confirmations {
+    long usn;
+
+    /** The last came after this time. */
+    long cameAfter = Long.MIN_VALUE / 2;
+
+    /** The run has not been alone since. */
+    long silentUntil;
+
+    long lookedAt;
+
+    Confirmations(long usn) {
+      this.usn = usn;
+    }
+  }
+
   private final World world;
   private final int longBacklog;
   private final Map<Machine, Long> calmSince = new HashMap<>();
@@ -55,6 +75,14 @@ final class Troubles {
 
   /** Since when each site may have saved alone without a break. */
   private final Map<String, Long> aloneSince = new HashMap<>();
+
+  private final Map<Replica, Confirmations> confirmations = new HashMap<>();
+
+  /** When each site last had a server that was not sound. */
+  private final Map<String, Long> unsoundAt = new HashMap<>();
+
+  /** When every server was last announced, with no trouble and no backlog anywhere. */
+  private long steadyAt = Long.MIN_VALUE;
 
   private long faultlessAt;
   private long beganAt;
@@ -82,6 +110,10 @@ final class Troubles {
     }
     world.machines().forEach(machine -> longest.put(machine.site(), longest(machine.site())));
     noteBacklogs(now);
+    noteConfirmations(now);
+    if (beganAt == NONE && queuedAt.isEmpty() && announced.containsAll(world.machines())) {
+      steadyAt = now;
+    }
     world.scheduler.after(LOOK, this::look);
   }
 
@@ -106,13 +138,58 @@ final class Troubles {
     }
   }
 
+  private void noteConfirmations(long now) {
+    for (Machine machine : world.machines()) {
+      if (machine.serving() && machine.replica() instanceof Replica core) {
+        long usn = core.siteStatus().offSiteUsn();
+        Confirmations run = confirmations.computeIfAbsent(core, _ -> new Confirmations(usn));
+        if (now - run.cameAfter >= SavedInTwoSites.SILENCE - MILLISECOND) {
+          run.silentUntil = now + LOOK;
+        }
+        if (usn > run.usn) {
+          run.usn = usn;
+          run.cameAfter = run.lookedAt;
+        }
+        run.lookedAt = now;
+      }
+    }
+  }
+
+  /** The longest for which no other site can have confirmed a change to this run. */
+  long unconfirmedFor(Replica core) {
+    return confirmations.get(core) instanceof Confirmations run
+        ? world.scheduler.now() - run.cameAfter
+        : NONE;
+  }
+
+  /**
+   * Whether the site and its deputies in another have been sound and linked ever since all was
+   * well. What happens to a third site, and so to the voters, is then no trouble of its own.
+   */
+  boolean keepsItsDeputies(String site) {
+    Set<String> sites = longest.keySet();
+    return sites.size() <= SITES_THAT_ALL_DEPUTISE
+        && sites.stream().anyMatch(other -> !other.equals(site) && stayedWell(Set.of(site, other)));
+  }
+
+  private boolean stayedWell(Set<String> sites) {
+    List<Machine> all = world.machines().stream().filter(it -> sites.contains(it.site())).toList();
+    return sites.stream().allMatch(site -> unsoundAt.getOrDefault(site, 0L) < steadyAt)
+        && all.stream()
+            .noneMatch(
+                one -> all.stream().anyMatch(other -> world.wires.wereSplit(one, other, steadyAt)));
+  }
+
   /**
    * Whether the site's changes have queued ever since a cut in which it gathered many, and for no
    * longer than this server can have been alone. One that is frozen learns of a heal as it thaws.
    */
-  boolean hasLongBacklog(Machine machine) {
+  boolean hasLongBacklog(Machine machine, Replica core) {
     long now = world.scheduler.now();
     long linkedAt = Math.max(lastAt, machine.thawedAt()) + RECOVERY;
+    if (confirmations.get(core) instanceof Confirmations run) {
+      linkedAt = Math.min(linkedAt, run.silentUntil);
+    }
     return queuedAt.containsKey(machine.site())
         && now - linkedAt <= linkedAt - aloneSince.getOrDefault(machine.site(), now);
   }
@@ -133,6 +210,9 @@ final class Troubles {
     boolean calm = !world.wires.hasCuts() && world.machines().stream().allMatch(Machine::isSound);
     faultlessAt = calm ? now : faultlessAt;
     for (Machine machine : world.machines()) {
+      if (!machine.isSound()) {
+        unsoundAt.put(machine.site(), now);
+      }
       if (!(machine.isSound()
               && machine.replica() instanceof Replica core
               && core.siteStatus().members().contains(machine.address()))
