@@ -51,7 +51,6 @@ public final class Tempo {
       long longest =
           large ? LONGEST_PAUSE_MILLIS : Math.min(offSiteMillis / 4, LONGEST_PAUSE_MILLIS);
       pauseMillis = Math.min(longest, (long) Math.sqrt(perSecond * mates / UNIT_COPIES_PER_SECOND));
-      pauseMillis = large && pauseMillis > 0 && dev.ratchet.replication.port.X.PAUSE >= 0 ? dev.ratchet.replication.port.X.PAUSE : pauseMillis;
       measuredAt = self.now();
       fresh = 0;
     }

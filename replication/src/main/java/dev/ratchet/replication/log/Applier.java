@@ -145,7 +145,6 @@ public final class Applier {
   public void dispatch(long durableUsn, long expectedUsn, long tail) {
     // Safety rule: show-only-witnessed.
     long until = Math.min(durableUsn, Math.max(confirmedUsn(), unconfirmedLimit));
-    until = dev.ratchet.replication.port.X.EARLY && self.now() > Long.getLong("x.from", Long.MAX_VALUE) ? durableUsn : until;
     long bulkEnd = Math.min(expectedUsn, unconfirmedLimit);
     bulk |=
         !self.isOpen()

@@ -40,7 +40,6 @@ final class Rounds {
   private final RemoteWitnesses remoteWitnesses;
   private final Tempo tempo;
   private final Deque<Round> unconfirmed = new ArrayDeque<>();
-  private final Deque<Long> roundEnds = new ArrayDeque<>();
   private @Nullable Peer witness;
   private boolean twoSites;
   private boolean slack;
@@ -107,19 +106,7 @@ final class Rounds {
     long pause = tempo.pauseMillis();
     // A confirmation is about to go down the tree, and changes can go with it for nothing.
     boolean confirming = slack && copy.usn() > offSiteUsn;
-    if (dev.ratchet.replication.port.X.CLOCKED && sendsAhead() && isGateway()) {
-      boolean relays = !roundEnds.isEmpty() && roundEnds.element() <= copy.usn();
-      while (!roundEnds.isEmpty() && roundEnds.element() <= copy.usn()) {
-        roundEnds.remove();
-      }
-      boolean fresh = log.lastUsn() > (roundEnds.isEmpty() ? copy.usn() : roundEnds.getLast());
-      if (unconfirmed.size() < MOST_UNCONFIRMED_IF_PACED
-          && ((relays && fresh && self.now() >= acrossAt - pause / 2)
-              || (across && self.reached(roundEnds.size() < 2 ? acrossAt : acrossAt + pause)))) {
-        beginRound();
-        roundEnds.add(log.lastUsn());
-      }
-    } else if (across
+    if (across
         && unconfirmed.size() < (tempo.isPaced() ? MOST_UNCONFIRMED_IF_PACED : MOST_UNCONFIRMED)
         && self.reached(confirming ? acrossAt - pause / 2 : acrossAt)) {
       beginRound();
@@ -206,7 +193,7 @@ final class Rounds {
   }
 
   private void askWitnesses() {
-    witness = tempo.isPaced() && !dev.ratchet.replication.port.X.BOTH ? quickestWitness() : null;
+    witness = tempo.isPaced() ? quickestWitness() : null;
     if (witness == null) {
       log.hurryToWitnesses();
     } else {

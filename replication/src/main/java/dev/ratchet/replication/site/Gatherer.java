@@ -174,7 +174,7 @@ final class Gatherer {
     long lease = self.timing().shortLease();
     long usualLag = Lease.ROUNDS_A_LEASE * usualRoundMillis;
     laggards.advance(
-        panel, dev.ratchet.replication.port.X.LAG >= 0 ? dev.ratchet.replication.port.X.LAG : Math.max(lease / 2, usualLag) + tempo.pauseMillis() + offSiteMillis, lease);
+        panel, Math.max(lease / 2, usualLag) + tempo.pauseMillis() + offSiteMillis, lease);
     moved.or(latecomers.advance(offSiteMillis, origin -> origins.get(origin).commonUsn));
   }
 

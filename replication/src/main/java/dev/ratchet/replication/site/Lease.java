@@ -22,10 +22,10 @@ final class Lease {
   private static final long NONE = Long.MIN_VALUE / 2;
 
   /** A short lease is renewed halfway, and a renewal may take twice as long as is usual. */
-  private static final int TRIPS_A_LEASE = dev.ratchet.replication.port.X.TRIPS;
+  private static final int TRIPS_A_LEASE = 4;
 
   /** In a site that is slow all over, a shorter one would only make every reader wait too. */
-  static final int ROUNDS_A_LEASE = dev.ratchet.replication.port.X.ROUNDS;
+  static final int ROUNDS_A_LEASE = 2;
 
   final Mate grantor;
 
@@ -41,7 +41,7 @@ final class Lease {
   private List<RunId> askedPanel = Panel.NONE;
   private List<RunId> referredTo = Panel.NONE;
 
-  private final UsualTime trip = new UsualTime(1);
+  private final UsualTime trip = new UsualTime();
   private boolean asking;
   private long askedAt = NONE;
   private long askedTurn;

@@ -50,7 +50,7 @@ final class ShownHeads {
   private final Map<RunId, Long> common = new HashMap<>();
   private final Deque<Stretch> unshown = new ArrayDeque<>();
   private final Deque<Stretch> uncommon = new ArrayDeque<>();
-  private final UsualTime round = new UsualTime(dev.ratchet.replication.port.X.DOWN);
+  private final UsualTime round = new UsualTime();
   private long vectorTick;
   private long tick;
   private long stretchTick;

@@ -4,15 +4,10 @@ package dev.ratchet.replication.site;
 final class UsualTime {
   private static final double STEP = 1.125;
 
-  private final double stepDown;
   private double millis = 1;
 
-  UsualTime(int down) {
-    stepDown = Math.pow(STEP, down);
-  }
-
   void took(long sampleMillis) {
-    millis = Math.max(1, sampleMillis > millis ? millis * STEP : millis / stepDown);
+    millis = Math.max(1, sampleMillis > millis ? millis * STEP : millis / STEP);
   }
 
   long millis() {

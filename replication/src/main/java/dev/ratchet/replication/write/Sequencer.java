@@ -128,7 +128,6 @@ public final class Sequencer implements Write.Draft {
     }
     while (!forSite.isEmpty()
         && offSite.outcomeOf(forSite.element().usn) instanceof Outcome saved
-        && forSite.element().usn <= (dev.ratchet.replication.port.X.EARLY ? applier.confirmedUsn() : Long.MAX_VALUE)
         && site.isSaved(forSite.element().usn)) {
       saved(forSite.remove(), saved);
     }
