@@ -131,7 +131,18 @@ final class Grantor {
   }
 
   private boolean isEnding(Hold hold) {
-    return hold.lapses || hold.holder.isClosed() || isBarred(hold.holder);
+    return hold.lapses || isDismissed(hold.holder);
+  }
+
+  /** A WAN cut may have caught a write of the holder, which could then show no new floor. */
+  private boolean hasEnded(Hold hold) {
+    return isEnding(hold)
+        && self.reached(hold.until)
+        && (isDismissed(hold.holder) || !heads.awaitsChangeOf(hold.holder.run()));
+  }
+
+  private boolean isDismissed(Mate holder) {
+    return holder.isClosed() || isBarred(holder);
   }
 
   /** Whether it has been named late, and is still on probation. */
@@ -172,7 +183,7 @@ final class Grantor {
     asking.clear();
     // Safety rules: hold-outlasts-lease, new-run-waits.
     if (holdsMayEnd) {
-      holdersChanged |= holds.values().removeIf(hold -> isEnding(hold) && self.reached(hold.until));
+      holdersChanged |= holds.values().removeIf(this::hasEnded);
       holdsMayEnd = holds.values().stream().anyMatch(this::isEnding);
     }
     holdersChanged |=

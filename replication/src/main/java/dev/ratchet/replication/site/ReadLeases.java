@@ -133,7 +133,8 @@ final class ReadLeases {
    * @param nowQueued that wait has become a standstill
    */
   void askUnder(List<RunId> chosen, boolean nowWaitsForWan, boolean nowQueued) {
-    panel = chosen;
+    // Under another panel it would get new floors, which it may be unable to show.
+    panel = nowQueued ? named : chosen;
     waitsForWan = nowWaitsForWan;
     queued = nowQueued;
   }

@@ -241,6 +241,11 @@ final class ShownHeads {
     return head != null ? head.position : new Position(origin, vector.positionAtOpen(origin));
   }
 
+  /** Whether the journal has a change of that origin that is not shown yet. */
+  boolean awaitsChangeOf(RunId origin) {
+    return journaled.getOrDefault(origin, 0L) > of(origin).usn();
+  }
+
   /** Only control records follow this USN in the journal. */
   long lastWriteUsn() {
     return log.ledger().lastWriteUsn();
