@@ -557,7 +557,7 @@ public final class Replica {
     if (clientsNeedIt) {
       peers.fitness().needed();
     }
-    return peers.fitness().lags();
+    return peers.fitness().lags() || site.staysLate();
   }
 
   public Newcomer newcomer() {

@@ -204,6 +204,11 @@ public final class Site implements Pacing {
     return watch.cannotServe();
   }
 
+  /** Whether the site has named this server late in each of the last few seconds. */
+  public boolean staysLate() {
+    return leases.lateness.lasts();
+  }
+
   public boolean isLeftOut() {
     return leases.reads.isLeftOut();
   }

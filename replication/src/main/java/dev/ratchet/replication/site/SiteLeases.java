@@ -34,6 +34,7 @@ final class SiteLeases {
   final ShownHeads heads;
   final ReadLeases reads;
   final HeldAnswers answers;
+  final Lateness lateness;
   private final LocalRun self;
   private final Ledger ledger;
   private final Applier applier;
@@ -61,6 +62,7 @@ final class SiteLeases {
     heads = new ShownHeads(self, log, applier, clock);
     reads = new ReadLeases(self, peers, mates, lists, heads, tempo);
     answers = new HeldAnswers(self);
+    lateness = new Lateness(self);
     grantor = new Grantor(self, heads, lists);
     changes = new MemberChanges(self, log, peers, mates, lists);
     me = new Mate(self, this::receivedFromSelf);
@@ -105,6 +107,7 @@ final class SiteLeases {
           // Only a floor tells a server how far it is behind, and it may have no client to ask for
           // one.
           reads.use();
+          lateness.named();
         }
       }
       case Common common -> {
@@ -207,6 +210,7 @@ final class SiteLeases {
       mates.review();
       mayChoose = true;
       answers.expire();
+      lateness.review();
       waived &= !hasQuorum();
       if (self.isServing()) {
         changes.review();

@@ -33,6 +33,32 @@ class ReadSiteTest {
     assertThat(site.readMillis(_ -> true, 0.99)).isZero();
   }
 
+  /** Its turns begin on time, so only its site can tell. */
+  @Test
+  void aServerThatItsSiteKeepsNamingLateSaysThatItIsSlow() {
+    ReadSite site = new ReadSite(new BusyCluster.Shape(5, 1, 1, 0, 50, 15, 1), MILLISECOND / 2);
+    Machine slow = site.servers.getLast();
+    slow.hangStore(300 * MILLISECOND);
+    assertThat(site.cluster.runUntil(() -> isSlow(slow), 4 * SECOND)).as("one stall").isFalse();
+    slow.setApplyRate(30);
+    assertThat(site.cluster.runUntil(() -> isSlow(slow), 5 * SECOND)).isTrue();
+    assertThat(site.servers).filteredOn(ReadSiteTest::isSlow).containsExactly(slow);
+    slow.setApplyRate(100_000);
+    assertThat(site.cluster.runUntil(() -> !isSlow(slow), 30 * SECOND)).isTrue();
+  }
+
+  @Test
+  void serversThatAllFallBehindAlikeDoNot() {
+    ReadSite site = new ReadSite(new BusyCluster.Shape(5, 1, 1, 0, 50, 15, 1), MILLISECOND / 2);
+    site.servers.forEach(server -> server.setApplyRate(30));
+    site.cluster.run(6 * SECOND);
+    assertThat(site.servers).noneMatch(ReadSiteTest::isSlow);
+  }
+
+  private static boolean isSlow(Machine server) {
+    return server.replica().lags(true);
+  }
+
   private static ReadSite site(long lanDelay) {
     return new ReadSite(new BusyCluster.Shape(9, 1, 1, 0, 200, 5, 1), lanDelay);
   }
