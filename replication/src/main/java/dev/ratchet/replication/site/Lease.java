@@ -41,7 +41,7 @@ final class Lease {
   private List<RunId> askedPanel = Panel.NONE;
   private List<RunId> referredTo = Panel.NONE;
 
-  private final UsualTime trip = new UsualTime();
+  private final UsualTime trip = new UsualTime(2);
   private boolean asking;
   private long askedAt = NONE;
   private long askedTurn;

@@ -50,7 +50,10 @@ final class ShownHeads {
   private final Map<RunId, Long> common = new HashMap<>();
   private final Deque<Stretch> unshown = new ArrayDeque<>();
   private final Deque<Stretch> uncommon = new ArrayDeque<>();
-  private final UsualTime round = new UsualTime();
+
+  /** The quicker rounds. The others waited for a stall, which must not lengthen the leases. */
+  private final UsualTime round = new UsualTime(5);
+
   private long vectorTick;
   private long tick;
   private long stretchTick;
@@ -195,7 +198,7 @@ final class ShownHeads {
   }
 
   /**
-   * How long a change is usually shown here before it is common. A server that lags sees little.
+   * How long a change is shown here before it is common, unless a holder stalls. A server that lags sees little.
    */
   long usualRoundMillis() {
     return round.millis();
