@@ -30,6 +30,12 @@ final class Gathering {
   /** A large site has two, so that no write waits while one of them stalls. */
   private static final int GATHERERS = 2;
 
+  /**
+   * If all gatherers are swamped, the load is at fault. It would swamp them again, or the next
+   * ones, as soon as reports came freely.
+   */
+  private static final long OVERLOAD_MILLIS = 10_000;
+
   private final LocalRun self;
   private final Peers peers;
   private final Mates mates;
@@ -45,6 +51,7 @@ final class Gathering {
   private List<RunId> panel = Panel.NONE;
   private @Nullable Gatherer gatherer;
   private int term;
+  private long overloadedUntil = Long.MIN_VALUE;
 
   Gathering(
       LocalRun self,
@@ -71,6 +78,11 @@ final class Gathering {
   /** Empty in a small site, and unless enough members are fit for one. */
   List<RunId> panel() {
     return panel;
+  }
+
+  /** The least time between two reports. An overloaded gatherer gets one a millisecond in all. */
+  long reportPauseMillis() {
+    return self.now() < overloadedUntil ? lists.members().size() : 0;
   }
 
   /** Whether a gatherer has gone silent while this server waits for it. If so, it is left. */
@@ -108,6 +120,8 @@ final class Gathering {
     List<Mate> best = small ? forSmallSite(ranked) : forLargeSite(ranked);
     followedSince.keySet().retainAll(best);
     best.forEach(mate -> followedSince.putIfAbsent(mate, now));
+    overloadedUntil =
+        best.stream().allMatch(Mate::isSwamped) ? self.now() + OVERLOAD_MILLIS : overloadedUntil;
     boolean gathers =
         lists.settled() != null
             && (followedSince.containsKey(me)

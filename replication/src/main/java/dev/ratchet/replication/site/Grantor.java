@@ -277,15 +277,16 @@ final class Grantor {
   }
 
   /** Tells a gatherer what is new. The heads and the holders are those of one moment. */
-  void report(Mate gatherer) {
+  void report(Mate gatherer, long pauseMillis) {
     // Safety rule: site-shows-first.
     Sent sent = sent(gatherer);
     // Each long turn of a swamped gatherer keeps its own clients waiting.
     boolean waits =
         sent.unanswered >= MOST_UNANSWERED || (gatherer.told.follows() && gatherer.isSwamped());
+    long restMillis = waits ? self.timing().late() / 2 : gatherer.told.follows() ? pauseMillis : 0;
     boolean sameHolders = vouching.equals(sent.vouching);
     if ((sent.reportTick == heads.tick() && sameHolders && sent.wanted.isEmpty())
-        || (waits && !self.reached(sent.reportedAt + self.timing().late() / 2))) {
+        || !self.reached(sent.reportedAt + restMillis)) {
       return;
     }
     List<Position> news =

@@ -198,7 +198,8 @@ final class ShownHeads {
   }
 
   /**
-   * How long a change is shown here before it is common, unless a holder stalls. A server that lags sees little.
+   * How long a change is shown here before it is common, unless a holder stalls. A server that lags
+   * sees little.
    */
   long usualRoundMillis() {
     return round.millis();

@@ -179,7 +179,7 @@ final class SiteLeases {
 
   private void report(Mate mate) {
     if (mate.role.term() != 0) {
-      grantor.report(mate);
+      grantor.report(mate, gathering.reportPauseMillis());
     }
   }
 
