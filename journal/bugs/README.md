@@ -108,7 +108,7 @@
 - [Conditional writes wait for a server that loses packets (open)](conditional-writes-wait-for-a-lossy-leaf.md)
 - [A deposed owner's delete undid a conditional write](deposed-owners-delete-undoes-a-conditional-write.md)
 - [A deposed owner's write overwrote its successor's](deposed-owners-write-overwrites-its-successors.md)
-- [A stalled owner holds up reads of unrelated entries](doubt-makes-unrelated-reads-busy.md)
+- [A stalled owner held up reads of unrelated entries](doubt-makes-unrelated-reads-busy.md)
 - [Forgetting removals undid a conditional write](forgetting-removals-undoes-a-conditional-write.md)
 - [A group's owner took an administrator's second factor](group-owner-takes-an-administrators-second-factor.md)
 - [During an upgrade, the owner refused writes for those ahead in its queue](half-upgraded-owner-refuses-writes-for-those-ahead-in-its-queue.md)

@@ -1,22 +1,22 @@
-# A stalled owner holds up reads of unrelated entries
+# A stalled owner held up reads of unrelated entries
 
-**Found by** a model, with a recorder of mixed writes on five servers in three sites. It is open, and 0.7.0 did not have it.
+**Found by** a model, with a recorder of mixed writes on five servers in three sites. 0.7.0 did not have it.
 
-**How it shows.** The owner was paused for 4.4 s while plain and conditional writes raced. In all three sites, reads of entries that had been written since then waited up to 3 s and got busy (51). That was 17 of 11,129 reads in 150 s of faults. 0.7.0 answered all of its reads under the same faults. Sign-ins and searches of an entry that nobody wrote were not refused.
+**How it showed.** The owner was paused for 4.4 s while plain and conditional writes raced. In all three sites, reads of entries that had been written since then waited up to 3 s and got busy (51). That was 17 of 11,129 reads in 150 s of faults. 0.7.0 answered all of its reads under the same faults. Sign-ins and searches of an entry that nobody wrote were not refused.
 
-A script forces the race, leaves the owner frozen, and then writes and reads another entry:
+A script forced the race, left the owner frozen, and then wrote and read another entry:
 
 | | The read's time, in each run |
 |---|---|
-| Now | 4.77, 4.76 and 4.76 s |
-| Now, with a plain write that races nothing | 0.02 s |
+| With the bug | 4.77, 4.76 and 4.76 s |
+| The same, with a plain write that races nothing | 0.02 s |
 | 0.7.0 | Under 0.01 s, twice |
 
-All of those reads got success. The script forces the wait, and not the refusal.
+All of those reads got success. The script forced the wait, and not the refusal.
 
-**Cause.** A held answer knows only the newest USN that it rests on. So `Doubts` holds every answer from a [doubtful write's](../one-order-of-writes.md#notices) USN on, whatever its entry. If the doubt ends as passed, it refuses them.
+**Cause.** A held answer knew only the newest USN that it rested on. So `Doubts` held every answer from a [doubtful write's](../one-order-of-writes.md#notices) USN on, whatever its entry. If the doubt ended as passed, it refused them.
 
-**What was weighed.** These were judged by reading the code, and none was built.
+**What was weighed.** These were judged by reading the code, and only the last was built.
 
 | Option | Finding |
 |---|---|
@@ -24,15 +24,14 @@ All of those reads got success. The script forces the wait, and not the refusal.
 | Hold only answers whose USN is the doubtful write's | Unsafe. A second write to that entry, or a newer entry in the same search, raises the USN and hides the first. `StoreHistory` also notes a whole batch under one USN. |
 | Let no read wait | Unsafe. It is a mutant that `BrokenOrderRulesTest` catches. |
 | Hold only reads of the entries that the doubt's cells name | Unsafe. A member's cell names the group, but the write also shows in the member's `memberOf` and rights. |
-| Compare the entries that a read asked for with all that the change bore on | It looks exact, and is the one to build. |
+| Compare the entries that a read asked for with all that the change bore on | Built. |
 
-The last needs more than a rule in `Doubts`:
+**Fix.** The last option. `Dependence` keeps the entries that a read asked for and that have changed since the common USN, and no longer stops looking at the newest. A held answer can then say whether it rests on a given change: it does if that change's batch wrote one of those entries.
+The batch's list comes from `StoreHistory`, and not from the doubt's cells, so it has a group's members too. `Doubts` lets go every answer that is judged and rests on no open doubt, and refuses only those that rest on a passed one.
 
-- A read is often worked out before the change is judged, so `Dependence` must keep the recently changed entries that it asked for. It can then no longer stop looking once it has met the newest USN, and binds and searches use that shortcut.
-- The directory must say which entries a change wrote or relinked, and whether it bore on all of them.
-- Reads that depend on everything would still wait, and so would read-only servers, which take the journal in order.
-- The simulator cannot check it yet. Each of its reads takes the whole store, and none runs `Dependence`. It needs reads of one entry, and a mutant that forgets an entry.
+A read still rests on everything up to its USN if it scans, meets over 64 entries that have just changed, or follows a change that may bear on any entry, such as one of the configuration. So do refused writes, backups and read-only servers, which take the journal in order.
+Nothing is added to a read that meets no such entry. The script's read now takes 0.03 s, twice.
 
-A mistake there would show a reader a value that never counted, which is worse than the wait.
+The simulator's reads still take the whole store, so the two halves are tested apart.
 
-**Test.** `testing/known-issues/writes/stalled-owner-holds-up-reads-of-other-entries.py`, expected to fail.
+**Tests.** `HeldRepliesTest.aWriteInDoubtHoldsOnlyTheReadsOfWhatItWrote` and the two after it, for what a read rests on. `OrderHistoriesTest.aStalledOwnerHoldsOnlyTheAnswersThatRestOnTheRace` for the replica, with a mutant in `BrokenOrderRulesTest` that lets every answer go.

@@ -40,6 +40,48 @@ class HeldRepliesTest extends OneClinic {
   void resumeTheSite() {
     clinic.replica.commonUsn = Long.MAX_VALUE;
     clinic.replica.siteCatchesUp = false;
+    clinic.replica.doubtedUsn = 0;
+  }
+
+  @Test
+  void aWriteInDoubtHoldsOnlyTheReadsOfWhatItWrote() throws Exception {
+    doubt(user(21), new Modification(ModificationType.REPLACE, "uidNumber", "79"));
+    for (int later : List.of(21, 22)) {
+      admin.modify(user(later), new Modification(ModificationType.REPLACE, "title", "later"));
+    }
+
+    assertThat(waits(search("(uid=u22)"))).isFalse();
+    assertThat(waits(it -> it.bind(user(22), "secret-22"))).isFalse();
+    assertThat(waits(search("(uid=u21)"))).as("under a later write").isTrue();
+    assertThat(waits(search("(uidNumber=9021)"))).as("what it no longer finds").isTrue();
+    assertThat(waits(it -> it.bind(user(21), "secret-21"))).isTrue();
+    assertThat(waits(search("(description=nobody's)"))).as("a scan").isTrue();
+    for (String both : List.of("(|(uid=u22)(uid=u21))", "(|(uid=u21)(uid=u22))")) {
+      assertThat(waits(search(both))).as(both).isTrue();
+    }
+  }
+
+  @Test
+  void aNewerEntryThatComesFirstHidesNoWriteInDoubt() throws Exception {
+    doubt(user(24), new Modification(ModificationType.REPLACE, "title", "doubted"));
+    admin.modify(user(23), new Modification(ModificationType.REPLACE, "title", "later"));
+
+    assertThat(waits(search("(|(uid=u23)(uid=u24))"))).isTrue();
+  }
+
+  @Test
+  void aMembershipInDoubtHoldsTheReadsOfItsMember() throws Exception {
+    doubt(EVERYONE, new Modification(ModificationType.DELETE, "member", user(25)));
+    admin.modify(user(26), new Modification(ModificationType.REPLACE, "title", "later"));
+
+    assertThat(waits(it -> it.getEntry(user(25), "memberOf"))).isTrue();
+    assertThat(waits(it -> it.getEntry(EVERYONE, "member"))).isTrue();
+    assertThat(waits(it -> it.getEntry(user(26), "title"))).isFalse();
+  }
+
+  private static void doubt(String dn, Modification edit) throws LDAPException {
+    admin.modify(dn, edit);
+    clinic.replica.doubtedUsn = clinic.directory.seenUsn();
   }
 
   @Test

@@ -47,6 +47,9 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
   volatile boolean cannotServe;
   volatile long commonUsn = Long.MAX_VALUE;
 
+  /** If it is set, the site shows everything, and only this change holds answers back. */
+  volatile long doubtedUsn;
+
   volatile boolean openedForReads;
   volatile boolean siteCatchesUp;
   volatile boolean holdsWaiters;
@@ -183,7 +186,8 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
     if (holdsCommon) {
       waiters.add(waiter);
     } else {
-      waiter.finish(siteCatchesUp || usn <= commonUsn);
+      boolean onlyDoubt = doubtedUsn > 0 && !waiter.restsOn(doubtedUsn);
+      waiter.finish(siteCatchesUp || usn <= commonUsn || onlyDoubt);
     }
   }
 

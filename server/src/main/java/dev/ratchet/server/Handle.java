@@ -146,7 +146,10 @@ final class Handle implements ReplicaHandle {
   @Override
   public void awaitCommon(long usn, SessionWaiter waiter) {
     SessionWaiter limited = limit.apply(waiter, PATIENCE.plusMillis(Timing.DEFAULT.answer()));
-    events.post(new Await((to, then) -> to.awaitCommon(usn, then), limited));
+    events.post(
+        new Await(
+            (to, then) -> to.awaitCommon(usn, SessionWaiter.restingOn(waiter::restsOn, then)),
+            limited));
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.ratchet.directory.published;
 
+import dev.ratchet.store.Ids;
 import dev.ratchet.store.RowWatch;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +15,16 @@ import org.jspecify.annotations.Nullable;
  * longer matches.
  */
 public final class Dependence implements RowWatch {
+  /** A read of more entries that have just changed depends on all changes up to theirs. */
+  private static final int MOST_CHANGED = 64;
+
   private final StoreHistory history;
   private long usn;
+
+  /** It may depend on any change up to here, and on a later one only through {@link #changed}. */
+  private long floorUsn;
+
+  private @Nullable Ids changed;
   private boolean ofGroups;
   private boolean ignoresOtherMembers;
 
@@ -22,6 +32,7 @@ public final class Dependence implements RowWatch {
   public Dependence(PublishedState published, long commonUsn) {
     history = published.history();
     usn = commonUsn;
+    floorUsn = commonUsn;
   }
 
   public <T extends @Nullable Object, X extends Throwable> T watch(
@@ -58,32 +69,53 @@ public final class Dependence implements RowWatch {
   @Override
   public void read(long id) {
     if (mayGrow()) {
-      usn = Math.max(usn, history.relinkedUsn(id));
+      long last = history.relinkedUsn(id);
       if (!ofGroups) {
-        usn =
+        last =
             Math.max(
-                usn, ignoresOtherMembers ? history.valueEditedUsn(id) : history.writtenUsn(id));
+                last, ignoresOtherMembers ? history.valueEditedUsn(id) : history.writtenUsn(id));
       }
+      if (last > floorUsn) {
+        noteChanged(id, last);
+      }
+    }
+  }
+
+  private void noteChanged(long id, long lastUsn) {
+    usn = Math.max(usn, lastUsn);
+    changed = changed == null ? new Ids() : changed;
+    if (changed.size() < MOST_CHANGED) {
+      changed.add(id);
+    } else {
+      floorUsn = usn;
     }
   }
 
   /** Whether any entry has changed since what the read is known to depend on. */
   public boolean mayGrow() {
-    return history.editedAtUsn() > usn;
+    return history.editedAtUsn() > floorUsn;
   }
 
   /** The same for names and groups. */
   public boolean mayGrowByGroups() {
-    return history.relinkedAtUsn() > usn;
+    return history.relinkedAtUsn() > floorUsn;
   }
 
   /** For a read that takes other ways to its entries, or other threads. */
   public void onEverything() {
     usn = Math.max(usn, history.editedAtUsn());
+    floorUsn = usn;
   }
 
   /** As of the read's end. */
   public long usn() {
     return Math.max(usn, history.sweepingUsn());
+  }
+
+  /** Tells the changes that the read may show anything of, as of its end. For any thread. */
+  public LongPredicate changes() {
+    long anyUsn = Math.max(floorUsn, history.sweepingUsn());
+    long[] ids = changed == null ? new long[0] : changed.sorted();
+    return change -> change <= anyUsn || history.mayHaveWritten(change, ids);
   }
 }

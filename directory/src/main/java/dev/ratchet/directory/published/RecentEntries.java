@@ -62,6 +62,25 @@ final class RecentEntries {
     return found.sorted();
   }
 
+  /** Whether the first batch at or after a USN had any of these sorted entries, or is lost. */
+  synchronized boolean firstFromHasAny(long usn, long[] sortedIds) {
+    long at = Math.max(0, count - usns.length);
+    for (long end = count; at < end; ) {
+      long middle = (at + end) >>> 1;
+      if (usns[slot(middle)] < usn) {
+        at = middle + 1;
+      } else {
+        end = middle;
+      }
+    }
+    for (long first = at; at < count && usns[slot(at)] == usns[slot(first)]; at++) {
+      if (Ids.contains(sortedIds, entries[slot(at)])) {
+        return true;
+      }
+    }
+    return usn <= floorUsn;
+  }
+
   private int slot(long position) {
     return (int) (position % usns.length);
   }

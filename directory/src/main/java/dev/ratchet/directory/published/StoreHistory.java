@@ -130,6 +130,11 @@ public final class StoreHistory {
     return lastRelinked.get(slot(id));
   }
 
+  /** False only if the change with that USN wrote none of these sorted entries. */
+  boolean mayHaveWritten(long usn, long[] sortedIds) {
+    return usn <= allWrittenUsn || written.firstFromHasAny(usn, sortedIds);
+  }
+
   /** For the writer, before a batch after which any entry may count as deleted. */
   public void noteAllChanged(long usn) {
     allWrittenUsn = usn;

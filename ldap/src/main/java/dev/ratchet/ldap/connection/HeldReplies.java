@@ -10,6 +10,7 @@ import dev.ratchet.ldap.message.RequestKind;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.model.RequestStage;
+import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.signin.BindName;
 import java.util.ArrayDeque;
@@ -97,13 +98,15 @@ final class HeldReplies {
     Held waiting = hold(mark, common -> session.answer(request, common ? reply : refuse(request)));
     run.replica.awaitCommon(
         usn,
-        common ->
-            session.resume(
-                request,
-                () -> {
-                  waiting.common = common;
-                  release();
-                }));
+        SessionWaiter.restingOn(
+            dependence.changes(),
+            common ->
+                session.resume(
+                    request,
+                    () -> {
+                      waiting.common = common;
+                      release();
+                    })));
   }
 
   /** For a result that waits for nothing but the earlier ones. */

@@ -10,6 +10,7 @@ import dev.ratchet.ldap.operation.Search;
 import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.model.RequestStage;
+import dev.ratchet.model.SessionWaiter;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -166,15 +167,17 @@ final class LongSearches {
     search.request.timeline.enter(RequestStage.SITE_ROUND);
     run.replica.awaitCommon(
         dependence.usn(),
-        common ->
-            session.resume(
-                search.request,
-                () -> {
-                  if (!common) {
-                    entries.remove(mark);
-                  }
-                  sliceDone(search, entries, mark, common ? reply : HeldReplies.notShown());
-                }));
+        SessionWaiter.restingOn(
+            dependence.changes(),
+            common ->
+                session.resume(
+                    search.request,
+                    () -> {
+                      if (!common) {
+                        entries.remove(mark);
+                      }
+                      sliceDone(search, entries, mark, common ? reply : HeldReplies.notShown());
+                    })));
   }
 
   private Dependence everything() {

@@ -16,6 +16,7 @@ import dev.ratchet.replication.port.Journal;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.Mount;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -265,7 +266,7 @@ public final class Doubts {
    * @param unbound an operator has said that this server answers whatever it lacks
    */
   void release(boolean unbound, boolean alone) {
-    long clearUsn = judgedUsn;
+    List<Long> doubtedUsns = new ArrayList<>(0);
     for (var each = doubts.entrySet().iterator(); each.hasNext(); ) {
       var next = each.next();
       Doubt doubt = next.getValue();
@@ -281,9 +282,14 @@ public final class Doubts {
         self.again();
       } else if (!alone && waited <= self.timing().silence()) {
         // Safety rule: reads-wait-for-doubts.
-        clearUsn = Math.min(clearUsn, next.getKey() - 1);
+        doubtedUsns.add(next.getKey());
       }
     }
-    answers.advance(unbound ? Long.MAX_VALUE : clearUsn);
+    if (unbound || doubtedUsns.isEmpty()) {
+      answers.advance(unbound ? Long.MAX_VALUE : judgedUsn);
+    } else {
+      answers.advance(Math.min(judgedUsn, doubtedUsns.getFirst() - 1));
+      answers.advanceAround(doubtedUsns, judgedUsn);
+    }
   }
 }

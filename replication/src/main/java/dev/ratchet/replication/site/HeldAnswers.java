@@ -10,7 +10,11 @@ import java.util.function.Predicate;
 
 /** The answers that wait until the whole site shows what they depend on. */
 final class HeldAnswers {
-  private record Held(long usn, long order, long since, SessionWaiter waiter) {}
+  private record Held(long usn, long order, long since, SessionWaiter waiter) {
+    boolean restsOn(long changeUsn) {
+      return changeUsn <= usn && waiter.restsOn(changeUsn);
+    }
+  }
 
   private final LocalRun self;
   private final PriorityQueue<Held> held =
@@ -45,22 +49,31 @@ final class HeldAnswers {
     }
   }
 
-  /** Fails those that rest on a change from the first USN on, and before the second. */
-  void refuse(long fromUsn, long untilUsn) {
-    refuse(it -> it.usn >= fromUsn && it.usn < untilUsn);
+  /** Lets those up to a USN go that rest on none of some earlier changes. */
+  void advanceAround(List<Long> doubtedUsns, long usn) {
+    // Safety rule: reads-wait-for-doubts.
+    finish(true, it -> it.usn <= usn && doubtedUsns.stream().noneMatch(it::restsOn));
+  }
+
+  /** Fails those that rest on a change, and on none from the second USN on. */
+  void refuse(long changeUsn, long untilUsn) {
+    finish(false, it -> it.usn < untilUsn && it.restsOn(changeUsn));
   }
 
   void expire() {
-    refuse(it -> self.now() - it.since > self.timing().answer());
+    finish(false, it -> self.now() - it.since > self.timing().answer());
   }
 
-  private void refuse(Predicate<Held> chosen) {
+  private void finish(boolean common, Predicate<Held> chosen) {
     if (held.isEmpty()) {
       return;
     }
-    List<Held> refused = held.stream().filter(chosen).toList();
-    held.removeAll(Set.copyOf(refused));
-    refused.forEach(it -> it.waiter.finish(false));
+    List<Held> ended = held.stream().filter(chosen).toList();
+    if (!ended.isEmpty()) {
+      held.removeAll(Set.copyOf(ended));
+      ended.forEach(it -> it.waiter.finish(common));
+      self.again();
+    }
   }
 
   void abandon() {

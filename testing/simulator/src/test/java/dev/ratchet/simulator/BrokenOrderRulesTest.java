@@ -52,7 +52,11 @@ class BrokenOrderRulesTest extends BrokenRules {
         order(
             "reads wait for a write that is in doubt",
             PASSED,
-            new Patch("Doubts", "clearUsn = Math.min(clearUsn, next.getKey() - 1);", "")));
+            new Patch("Doubts", "doubtedUsns.add(next.getKey());", "")),
+        order(
+            "only a read that does not rest on such a write goes ahead",
+            PASSED,
+            new Patch("HeldAnswers", "&& doubtedUsns.stream().noneMatch(it::restsOn)", "")));
   }
 
   private DynamicTest order(String rule, String story, Patch patch) {

@@ -5,6 +5,7 @@ import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.model.Cell;
+import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.order.Request.Kind;
@@ -140,6 +141,27 @@ class OrderHistoriesTest {
 
     assertThat(far.replica().ledger().notices().all()).isNotEmpty();
     assertThat(List.of(alone, beside)).allMatch(it -> it.endedAt - it.sentAt < 450 * MILLISECOND);
+  }
+
+  @Test
+  void aStalledOwnerHoldsOnlyTheAnswersThatRestOnTheRace() {
+    Request plain = send(create(Kind.PLAIN, CELL, far));
+    cluster.run(50 * MILLISECOND);
+    send(create(Kind.INCREMENT, CELL, owner));
+    cluster.run(75 * MILLISECOND);
+    owner.pause();
+    await(send(create(Kind.PLAIN, OTHER, far)));
+    long usn = far.replica().ledger().lastWriteUsn();
+    List<String> answered = new ArrayList<>();
+    far.replica().awaitCommon(usn, _ -> answered.add("of the race"));
+    far.replica()
+        .awaitCommon(usn, SessionWaiter.restingOn(_ -> false, common -> answered.add("" + common)));
+    cluster.run(100 * MILLISECOND);
+
+    assertThat(plain.endedAt).isGreaterThan(cluster.now());
+    assertThat(answered).containsExactly("true");
+    owner.resume();
+    judge(false);
   }
 
   @Test
