@@ -9,10 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers a part's tokens, and then writes its pages. Callers number the columns of each type. */
 final class PartEncoder {
+  static final int HEAP_BYTES_A_COLUMN = 512;
+
   private static final int MAX_HEAP_BYTES = 16 << 20;
   private static final int HEAP_BYTES_A_TOKEN = 20;
   private static final int HEAP_BYTES_A_FORM_POSITION = 48;
-  private static final int HEAP_BYTES_A_COLUMN = 512;
   private static final int MAX_PAGE_HEAP_BYTES = 16 << 10;
 
   private final BlockOutput file;

@@ -86,11 +86,11 @@ public final class RowCursor {
     try {
       RowDecoder.Tables model = moveToRow();
       if (unread == 0) {
-        return decoder.decode(model, Objects.requireNonNull(rowStart).copy());
+        return decoder.decode(id, model, Objects.requireNonNull(rowStart).copy());
       }
       unread = 0;
       rowStart = Objects.requireNonNull(bits).copy();
-      return decoder.decode(model, bits);
+      return decoder.decode(id, model, bits);
     } catch (RuntimeException e) {
       throw file.damaged(e);
     }

@@ -30,6 +30,7 @@ final class RowDecoder {
     private final List<byte[]> names;
     private final List<RunId> origins;
     private final PartModel tokens;
+    private final UsnTrend trend;
 
     Tables(ByteReader in) {
       bytes = in.array();
@@ -41,6 +42,7 @@ final class RowDecoder {
       names = in.list(ByteReader::bytes);
       origins = in.list(each -> RunId.read(new ByteReader(each.bytes())));
       tokens = new PartModel(in);
+      trend = UsnTrend.read(in);
     }
 
     int nextShapeNumber(BitReader in) {
@@ -80,7 +82,7 @@ final class RowDecoder {
       long usn = tokens.number(Shape.FIRST_USNS + origin, in);
       long time = tokens.number(Shape.TIMES, in);
       long version = hasLead ? time + tokens.number(Shape.VERSION_LEADS, in) : time;
-      return new Stamp(version, time, origins.get(origin), usn);
+      return new Stamp(version, time, origins.get(origin), usn + trend.at(time));
     }
 
     /** 0 unless the next row is a blob. */
@@ -100,7 +102,7 @@ final class RowDecoder {
           case Shape.READ_VERSION -> tokens.number(Shape.OTHER_NUMBERS, in);
           case Shape.LITERAL -> shape.skip(argument);
           case Shape.NUMBER -> tokens.number(argument, in);
-          case Shape.TEXT_ROW, Shape.RAW, Shape.COUNTED, Shape.VALUE ->
+          case Shape.TEXT_ROW, Shape.RAW, Shape.COUNTED, Shape.VALUE, Shape.VALUE_WITH_ID ->
               tokens.skipText(argument, in);
           default -> {}
         }
@@ -122,7 +124,7 @@ final class RowDecoder {
     this.file = file;
   }
 
-  byte[] decode(Tables tables, BitReader in) {
+  byte[] decode(long id, Tables tables, BitReader in) {
     PartModel tokens = tables.tokens;
     out.clear();
     attributes.clear();
@@ -158,6 +160,11 @@ final class RowDecoder {
         case Shape.ATTRIBUTE -> nextAttribute(tables.names.get(argument));
         case Shape.VALUE -> {
           tokens.text(argument, in, text.clear());
+          addValue(text.array(), 0, text.size());
+        }
+        case Shape.VALUE_WITH_ID -> {
+          tokens.text(argument, in, text.clear());
+          Shape.writeNumberOf(id, text);
           addValue(text.array(), 0, text.size());
         }
         case Shape.VALUE_OF_RDN -> addValue(rdn.array(), argument, rdn.size() - argument);

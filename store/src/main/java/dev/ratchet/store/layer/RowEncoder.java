@@ -30,6 +30,8 @@ final class RowEncoder {
   private final Numbering origins = new Numbering();
   private final ByteWriter shape = new ByteWriter();
   private final List<Stamp> stamps = new ArrayList<>();
+  private final UsnTrend.Samples usns = new UsnTrend.Samples();
+  private final ByteWriter idText = new ByteWriter();
   private int stampsWritten;
   private int rdnStart;
   private int rdnEnd;
@@ -41,7 +43,11 @@ final class RowEncoder {
     this.format = format;
   }
 
-  void encode(byte[] row) {
+  void encode(long id, byte[] row) {
+    idText.clear();
+    if (format >= Format.SIXTH && !EntryId.isImported(id)) {
+      Shape.writeNumberOf(id, idText);
+    }
     // The shape is known only at the end, and a reader needs it first.
     part.reserveNumber(Shape.SHAPES);
     shape.clear();
@@ -58,10 +64,15 @@ final class RowEncoder {
     part.charge((shapes.size() - known) * CHARGE_A_SHAPE_BYTE * shape.size());
   }
 
-  void writeTables(ByteWriter out) {
-    shapes.write(out);
-    names.write(out);
-    origins.write(out);
+  /** After the last page. */
+  void finish(ByteWriter model, ByteWriter directory) {
+    UsnTrend trend = format < Format.SIXTH ? UsnTrend.FLAT : usns.fit(origins.size());
+    usns.fill(part, trend);
+    shapes.write(model);
+    names.write(model);
+    origins.write(model);
+    part.finish(model, directory);
+    trend.write(model);
   }
 
   private void encodeState(byte[] row) {
@@ -89,6 +100,7 @@ final class RowEncoder {
   private void encodeStamp(ByteReader in) {
     long version = in.varLong();
     long time = in.varLong();
+    int known = origins.size();
     int origin = origins.of(in.array(), in.position(), in.position() + 2 * Long.BYTES);
     Stamp stamp = new Stamp(version, time, RunId.read(in), in.varLong());
     int sibling = format < Format.SIXTH ? -1 : indexOfSameChange(stamp);
@@ -100,7 +112,9 @@ final class RowEncoder {
     }
     step(Shape.READ_STAMP, version == time ? 0 : 1);
     part.number(Shape.ORIGINS, origin);
-    part.number(Shape.FIRST_USNS + origin, stamp.originUsn());
+    part.reserveNumber(Shape.FIRST_USNS + origin);
+    usns.add(origin, time, stamp.originUsn());
+    part.charge(UsnTrend.Samples.HEAP_BYTES + (origins.size() - known) * PartEncoder.HEAP_BYTES_A_COLUMN);
     part.number(Shape.TIMES, time);
     if (version != time) {
       part.number(Shape.VERSION_LEADS, version - time);
@@ -186,7 +200,14 @@ final class RowEncoder {
         }
       }
     }
-    text(Shape.VALUE, valueColumn, row, start, end);
+    int digits = idText.size();
+    if (digits > 0
+        && digits <= length
+        && Arrays.equals(row, end - digits, end, idText.array(), 0, digits)) {
+      text(Shape.VALUE_WITH_ID, valueColumn, row, start, end - digits);
+    } else {
+      text(Shape.VALUE, valueColumn, row, start, end);
+    }
     valueColumn = Math.min(valueColumn + 1, lastValueColumn);
   }
 

@@ -33,7 +33,7 @@ final class RowPartWriter {
     }
     gaps.varLong(id - lastId);
     lastId = id;
-    encoder.encode(row);
+    encoder.encode(id, row);
     rowsInPage++;
     rows++;
   }
@@ -52,8 +52,7 @@ final class RowPartWriter {
     endPage();
     ByteWriter model = new ByteWriter();
     ByteWriter directory = new ByteWriter();
-    encoder.writeTables(model);
-    tokens.finish(model, directory);
+    encoder.finish(model, directory);
     directory.varLong(firstId).bytes(rowsByPage).raw(gaps.array(), 0, gaps.size());
     footer.varLong(firstId).varLong(lastId);
     file.writeCompressed(directory.toArray()).write(footer);

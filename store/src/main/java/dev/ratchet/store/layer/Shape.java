@@ -1,5 +1,9 @@
 package dev.ratchet.store.layer;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.ratchet.model.ByteWriter;
+
 /**
  * A shape is a program that spells out a row from its tokens, and is shared by all rows with the
  * same flags, attributes and numbers of values. Each step is a byte and a varint, its argument. The
@@ -57,7 +61,13 @@ final class Shape {
    */
   static final int READ_VERSION = 15;
 
-  // The columns of numbers. Each origin has one for its USNs.
+  /**
+   * From format 6: as {@link #VALUE}, and the value goes on with the number in the entry's ID. Every
+   * new entry's objectSid does.
+   */
+  static final int VALUE_WITH_ID = 16;
+
+  // The columns of numbers. Each origin has one for its USNs, less their {@link UsnTrend}.
   static final int SHAPES = 0;
   static final int BLOBS = 1;
   static final int ORIGINS = 2;
@@ -77,4 +87,8 @@ final class Shape {
   static final int COLUMNS_AN_ATTRIBUTE = 6;
 
   private Shape() {}
+
+  static void writeNumberOf(long id, ByteWriter out) {
+    out.raw(Integer.toUnsignedString((int) id).getBytes(US_ASCII));
+  }
 }

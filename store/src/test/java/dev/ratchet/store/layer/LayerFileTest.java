@@ -1,5 +1,6 @@
 package dev.ratchet.store.layer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import dev.ratchet.state.EntryState;
 import dev.ratchet.state.StateCodec;
 import dev.ratchet.state.StateFields;
 import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.Op;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,7 +22,9 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -55,6 +59,38 @@ class LayerFileTest {
 
     assertThat(bytesOfResets(Format.FIFTH, lock)).isGreaterThan(without * 3 / 2);
     assertThat(bytesOfResets(Format.SIXTH, lock)).isLessThan(without + 100);
+  }
+
+  @Test
+  void aUsnThatFollowsTheTimeAndASidThatFollowsTheIdAreFreeFromTheSixthFormatOn()
+      throws IOException {
+    assertThat(bytesOfAdds(Format.FIFTH) - bytesOfAdds(Format.SIXTH)).isGreaterThan(4 * 1000);
+  }
+
+  /** Of 1,000 entries from three origins, which it also reads back. */
+  private long bytesOfAdds(int format) throws IOException {
+    Path file = folder.resolve("adds-" + format);
+    Random random = new Random(1);
+    NavigableMap<Long, byte[]> rows = new TreeMap<>();
+    while (rows.size() < 1000) {
+      RunId run = new RunId(1, random.nextLong(3) << 40);
+      long rid = random.nextLong(1L << 31, 1L << 32);
+      long millis = random.nextInt(1 << 22);
+      long time = 1_800_000_000_000L + millis;
+      Edit sid = new Edit.Replace("objectSid", List.of(("S-1-5-21-" + rid).getBytes(UTF_8)));
+      EntryState state = new EntryState();
+      state.apply(
+          new Op.Modify(1, List.of(sid)), new Stamp(time, time, run, run.low() + 3 * millis));
+      rows.put(EntryId.created(run, rid), StateCodec.encode(state));
+    }
+    try (LayerWriter writer = new LayerWriter(file, format)) {
+      rows.forEach(writer::row);
+      writer.finish(new byte[0]);
+    }
+    try (LayerFile layer = LayerFile.open(file)) {
+      rows.forEach((id, row) -> assertThat(layer.row(id)).isEqualTo(row));
+    }
+    return Files.size(file);
   }
 
   private long bytesOfResets(int format, List<Edit> more) throws IOException {
