@@ -30,6 +30,9 @@ public final class Layer implements Level {
     }
   }
 
+  /** No merge joins it with later layers while an offer's receiver may ask for those alone. */
+  public final AtomicInteger offersEndingHere = new AtomicInteger();
+
   volatile LayerList.Item item;
   volatile boolean folding;
 

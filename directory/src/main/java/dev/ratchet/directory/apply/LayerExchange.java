@@ -47,6 +47,13 @@ public final class LayerExchange {
                   new Offered(layer.name(), layer.file(), layer.bytes(), layer.crc(), layer.head()))
               .filter(layer -> !layer.head.isCoveredBy(heads))
               .toList();
+      countAtLastLayer(1);
+    }
+
+    private void countAtLastLayer(int offers) {
+      if (!held.layers().isEmpty()) {
+        held.layers().getLast().offersEndingHere.addAndGet(offers);
+      }
     }
 
     /** No change in them lies later in this server's journal. */
@@ -61,6 +68,7 @@ public final class LayerExchange {
     @Override
     public void close() {
       if (closed.compareAndSet(false, true)) {
+        countAtLastLayer(-1);
         held.close();
       }
     }

@@ -117,6 +117,32 @@ class MountTest {
   }
 
   @Test
+  void noMergeJoinsAnOffersLayersWithLaterOnesWhileItIsHeld() {
+    sealFourLayers();
+    long offeredUsn = source.directory.appliedUsn();
+    try (LayerExchange.Offer _ = source.directory.layers().offer(_ -> 0)) {
+      sealFourLayers();
+      source.directory.upkeep().mergeLayers();
+      assertThat(layerEnds()).contains(offeredUsn).hasSize(5);
+    }
+    source.directory.upkeep().mergeLayers();
+    assertThat(layerEnds()).doesNotContain(offeredUsn);
+  }
+
+  private void sealFourLayers() {
+    for (int i = 0; i < 4; i++) {
+      source.write(modify(ann, set("sn", "v" + i)));
+      source.directory.flush();
+    }
+  }
+
+  private List<Long> layerEnds() {
+    try (HeldLayers held = source.directory.published().layers().hold(all -> all)) {
+      return held.layers().stream().map(Layer::lastUsn).toList();
+    }
+  }
+
+  @Test
   void aChildOfAPurgedEntryIsAnOrphanThoughItsLayerAddsThatEntry() throws IOException {
     onBoth(change(2000, add(NEW, unit, "ou=gone")));
     store.apply(List.of(change(3000, new Op.Delete(NEW, EntryId.BASE))));

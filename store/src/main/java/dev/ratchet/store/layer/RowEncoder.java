@@ -114,7 +114,8 @@ final class RowEncoder {
     part.number(Shape.ORIGINS, origin);
     part.reserveNumber(Shape.FIRST_USNS + origin);
     usns.add(origin, time, stamp.originUsn());
-    part.charge(UsnTrend.Samples.HEAP_BYTES + (origins.size() - known) * PartEncoder.HEAP_BYTES_A_COLUMN);
+    part.charge(
+        UsnTrend.Samples.HEAP_BYTES + (origins.size() - known) * PartEncoder.HEAP_BYTES_A_COLUMN);
     part.number(Shape.TIMES, time);
     if (version != time) {
       part.number(Shape.VERSION_LEADS, version - time);

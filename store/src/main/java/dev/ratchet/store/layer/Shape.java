@@ -62,8 +62,8 @@ final class Shape {
   static final int READ_VERSION = 15;
 
   /**
-   * From format 6: as {@link #VALUE}, and the value goes on with the number in the entry's ID. Every
-   * new entry's objectSid does.
+   * From format 6: as {@link #VALUE}, and the value goes on with the number in the entry's ID.
+   * Every new entry's objectSid does.
    */
   static final int VALUE_WITH_ID = 16;
 
