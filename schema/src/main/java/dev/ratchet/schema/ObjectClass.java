@@ -82,6 +82,11 @@ public final class ObjectClass {
     return allowsAnything || allowed.contains(type);
   }
 
+  /** Whether it is one of Active Directory's for people and machines, which allow anything here. */
+  public boolean isSuppliedPerson() {
+    return SuppliedSchema.isPerson(this);
+  }
+
   /** Whether this only marks a name that an import met, until its real definition is added. */
   public boolean standIn() {
     return oid.startsWith(Definitions.STAND_IN_ARC);

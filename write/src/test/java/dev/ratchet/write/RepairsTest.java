@@ -11,7 +11,12 @@ import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.Op;
 import dev.ratchet.write.fixture.WritableStore;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import dev.ratchet.store.RowWatch;
+import dev.ratchet.directory.migrate.Migrations;
+import dev.ratchet.directory.migrate.Repair;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +47,15 @@ class RepairsTest {
   private void assertRepaired() {
     assertThat(server.values(NURSES, TAGGED)).isEmpty();
     assertThat(server.values(NURSES, "member")).contains(BOB);
+  }
+
+  @Test
+  void theSearchForThemReadsNoPerson() throws Exception {
+    long bob = server.entry(BOB).id();
+    Set<Long> read = new HashSet<>();
+    ScopedValue.where(RowWatch.CURRENT, read::add)
+        .run(() -> Migrations.repairs(new RepairedEntries(server.directory)).forEach(Repair::suspects));
+    assertThat(read).contains(nurses).doesNotContain(bob);
   }
 
   @Test

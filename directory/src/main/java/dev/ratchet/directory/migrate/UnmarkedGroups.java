@@ -52,6 +52,8 @@ record UnmarkedGroups(Entries directory) implements Repair {
         new Filter.Or(
             schema.objectClasses().stream()
                 .filter(each -> each.allows(Types.MEMBER) || each.allows(Types.UNIQUE_MEMBER))
+                // A filter on these finds nearly the whole directory.
+                .filter(each -> !each.isSuppliedPerson())
                 .map(each ->
                     Filter.compile(
                         com.unboundid.ldap.sdk.Filter.equals("objectClass", each.name()), schema))
