@@ -44,7 +44,8 @@ public final class Warming {
     double meanBytes = sample.stream().mapToInt(record -> record.length).average().orElse(0);
     // Terms, names and the tables take about a third.
     if (entries * meanBytes > store.cacheBytes() * 2.0 / 3) {
-      store.packer().learn(sample);
+      database.base().packing().learn(sample);
+      store.noteCrowded();
     }
   }
 
@@ -91,7 +92,7 @@ public final class Warming {
             copy(
                 space,
                 space == CachedStore.ENTRY
-                    ? store.packer().pack(StateCodec.fold(at.value()))
+                    ? store.forCache(StateCodec.fold(at.value()))
                     : at.value());
             return ++read < SLICE_KEYS;
           });
