@@ -1,6 +1,5 @@
 package dev.ratchet.peer;
 
-import com.github.luben.zstd.Zstd;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Format;
@@ -25,8 +24,6 @@ final class PeerLink implements Conversation {
 
   /** Instead of messages, a proof of a new secret. */
   private static final int PROOF = 2;
-
-  private static final int ZSTD_LEVEL = 1;
 
   /** Below this, zstd's header outweighs what it saves. */
   private static final int MIN_COMPRESSED_BYTES = 256;
@@ -120,7 +117,7 @@ final class PeerLink implements Conversation {
       Objects.requireNonNull(connection).receivedProof(bytes);
       return;
     } else if (packing == ZSTD) {
-      bytes = unzip(bytes);
+      bytes = FrameZip.unzip(bytes);
     } else if (packing != PLAIN) {
       throw new NewerFormatException("frame packing " + packing);
     }
@@ -163,7 +160,7 @@ final class PeerLink implements Conversation {
 
   private static void send(Connection open, ByteWriter out, boolean compress) {
     if (compress) {
-      byte[] packed = Zstd.compress(out.toArray(), ZSTD_LEVEL);
+      byte[] packed = FrameZip.zip(out.toArray());
       open.send(open.newFrame(1 + packed.length).writeByte(ZSTD).writeBytes(packed));
     } else {
       ByteBuf frame = open.newFrame(1 + out.size()).writeByte(PLAIN);
@@ -171,11 +168,4 @@ final class PeerLink implements Conversation {
     }
   }
 
-  private static byte[] unzip(byte[] bytes) {
-    long size = Zstd.getFrameContentSize(bytes);
-    if (size < 0 || size > Connection.MAX_FRAME_BYTES) {
-      throw new MalformedException("a compressed frame has an impossible size");
-    }
-    return Zstd.decompress(bytes, (int) size);
-  }
 }
