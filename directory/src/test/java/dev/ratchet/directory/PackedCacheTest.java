@@ -1,9 +1,5 @@
 package dev.ratchet.directory;
 
-import dev.ratchet.store.BaseTables;
-import dev.ratchet.store.Family;
-import dev.ratchet.store.Keys;
-import dev.ratchet.model.Format;
 import static dev.ratchet.directory.fixture.Fixture.modify;
 import static dev.ratchet.directory.fixture.Fixture.set;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -74,46 +70,6 @@ class PackedCacheTest {
       }
       assertThat(unread % 2 == 0 ? cached.cachedRecord(id) : cached.row(id).bytes())
           .isEqualTo(cached.uncachedRow(id).bytes());
-    }
-  }
-
-  @Test
-  void aFoldPacksRecordsOnlyUnderTheSixthFormat(@TempDir Path other) throws IOException {
-    long id = store.id("cn=c7,dc=x");
-    BaseTables base = store.directory.published().store().database().base();
-
-    foldTitle(id, "nurse");
-    assertThat(base.length(Family.ENTRIES, Keys.number(id))).isGreaterThan(NOTE.length());
-    assertThat(base.get(Family.META, Keys.Meta.DICTIONARY.key(Keys.number(1)))).isEmpty();
-
-    store.directory.published().layers().folder().format = () -> Format.SIXTH;
-    foldTitle(id, "sister");
-    assertThat(base.length(Family.ENTRIES, Keys.number(id))).isLessThan(NOTE.length() / 4);
-    try (Fixture copy = store.copy(other.resolve("copy"))) {
-      assertThat(copy.values("cn=c7,dc=x", "title")).containsExactly("sister");
-      assertThat(copy.digest()).isEqualTo(store.digest());
-    }
-  }
-
-  private void foldTitle(long id, String title) {
-    store.write(modify(id, set("title", title)));
-    store.directory.flush();
-    store.directory.upkeep().foldLayers(() -> {});
-  }
-
-  @Test
-  void aLargeImportIsPackedFromTheStart(@TempDir Path other) throws IOException {
-    String[] entries =
-        IntStream.range(0, 30_000)
-            .mapToObj(i -> "cn=c" + i + ",dc=x|description=" + NOTE + i)
-            .toArray(String[]::new);
-    try (Fixture large = Fixture.of(other, entries)) {
-      BaseTables base = large.directory.published().store().database().base();
-
-      assertThat(base.length(Family.ENTRIES, Keys.number(large.id("cn=c7,dc=x"))))
-          .isLessThan(NOTE.length() / 4);
-      assertThat(large.values("cn=c7,dc=x", "description")).containsExactly(NOTE + 7);
-      assertThat(large.search("(description=*ward, 2999*)")).hasSize(11);
     }
   }
 

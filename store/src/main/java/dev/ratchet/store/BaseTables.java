@@ -1,6 +1,5 @@
 package dev.ratchet.store;
 
-import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.model.Invariant;
@@ -76,11 +75,10 @@ public final class BaseTables implements AutoCloseable {
   private final ReadOptions samePrefixInMemory;
   private final AtomicInteger calls = new AtomicInteger();
   private final Path directory;
-  private final Packing packing = new Packing(this);
   private volatile boolean closed;
   private volatile Consumer<Exception> damageListener = _ -> {};
 
-  private record AtIterator(RocksIterator iterator, UnaryOperator<byte[]> unpacking) implements KeyValue {
+  private record AtIterator(RocksIterator iterator) implements KeyValue {
     @Override
     public byte[] key() {
       return iterator.key();
@@ -93,7 +91,7 @@ public final class BaseTables implements AutoCloseable {
 
     @Override
     public byte[] value() {
-      return unpacking.apply(iterator.value());
+      return iterator.value();
     }
   }
 
@@ -135,13 +133,9 @@ public final class BaseTables implements AutoCloseable {
       for (LiveFileMetaData table : liveTables()) {
         var _ = StoreCheck.wholeFile(directory, table.fileName(), table.size());
       }
-      packing.load();
     } catch (IOException e) {
       close();
       throw new UncheckedIOException(e);
-    } catch (RuntimeException e) {
-      close();
-      throw e;
     }
   }
 
@@ -154,20 +148,7 @@ public final class BaseTables implements AutoCloseable {
     return bytes / FILE_BYTES_AN_ENTRY;
   }
 
-  public Packing packing() {
-    return packing;
-  }
-
   public byte[] get(Family family, byte[] key) {
-    return unpacked(family, stored(family, key));
-  }
-
-  private byte[] unpacked(Family family, byte[] stored) {
-    return family == Family.ENTRIES ? packing.packer.unpack(stored) : stored;
-  }
-
-  /** A value as it lies in the files, where a record may be packed. */
-  byte[] stored(Family family, byte[] key) {
     ReadLimit.requireDisk();
     ReadLimit limit = ReadLimit.current();
     ReadOptions options = family == Family.ENTRIES && isFarFromLast(key) ? passing : caching;
@@ -185,7 +166,7 @@ public final class BaseTables implements AutoCloseable {
     return gap > SEEK_GAP;
   }
 
-  /** The stored length of a value, or 0. It takes no room on the heap. */
+  /** The length of a value, or 0. It takes no room on the heap. */
   public int length(Family family, byte[] key) {
     ReadLimit.requireDisk();
     return Math.max(0, call(() -> db.get(handle(family), key, Database.NONE)));
@@ -258,7 +239,7 @@ public final class BaseTables implements AutoCloseable {
     });
   }
 
-  private List<byte[]> records(long[] ids, long aboutBytes, RocksIterator at)
+  private static List<byte[]> records(long[] ids, long aboutBytes, RocksIterator at)
       throws RocksDBException {
     List<byte[]> records = new ArrayList<>(ids.length);
     byte[] key = new byte[Long.BYTES];
@@ -279,7 +260,7 @@ public final class BaseTables implements AutoCloseable {
           standing = Long.MAX_VALUE;
         }
       }
-      records.add(standing == id ? unpacked(Family.ENTRIES, at.value()) : Database.NONE);
+      records.add(standing == id ? at.value() : Database.NONE);
       bytes += records.getLast().length;
     }
     return records;
@@ -291,7 +272,7 @@ public final class BaseTables implements AutoCloseable {
       return List.of();
     }
     List<ColumnFamilyHandle> families = Collections.nCopies(keys.size(), handle(family));
-    return call(() -> db.multiGetAsList(families, keys)).stream().map(value -> unpacked(family, orNone(value))).toList();
+    return call(() -> db.multiGetAsList(families, keys)).stream().map(BaseTables::orNone).toList();
   }
 
   /**
@@ -328,7 +309,7 @@ public final class BaseTables implements AutoCloseable {
 
     try (RocksIterator at = db.newIterator(handle(family), options)) {
       at.seek(from);
-      for (KeyValue position = new AtIterator(at, value -> unpacked(family, value)); at.isValid() && visitor.visit(position); ) {
+      for (KeyValue position = new AtIterator(at); at.isValid() && visitor.visit(position); ) {
         if (closed) {
           throw new StoreClosedException();
         }
@@ -553,7 +534,6 @@ public final class BaseTables implements AutoCloseable {
     passing.close();
     samePrefix.close();
     samePrefixInMemory.close();
-    packing.packer.close();
     tuning.close();
   }
 

@@ -33,9 +33,6 @@ public final class CachedStore implements AutoCloseable {
   /** A batch holds about this much of cached records on the heap. The rest leave the cache. */
   private static final int MAX_HELD_BYTES = 8 << 20;
 
-  /** The base and the units, which every search reads, are smaller. */
-  private static final int MIN_PACKED_BYTES = 256;
-
   /** Room for each uid, and for half as many other terms. */
   private static final int TERM_BYTES_AN_ENTRY = 72;
 
@@ -56,7 +53,7 @@ public final class CachedStore implements AutoCloseable {
   private final Object barring = new Object();
   private final Database database;
   private final ByteCache cache;
-  private final RecordPacker packer;
+  private final RecordPacker packer = new RecordPacker();
   private final TermVersions versions = new TermVersions();
   private final Set<Long> longRecords = ConcurrentHashMap.newKeySet();
   private final UnaryOperator<byte[]> loadPacked = this::loadPacked;
@@ -66,7 +63,6 @@ public final class CachedStore implements AutoCloseable {
   private final RowSummaryCache summaries;
   private final EmptyIndexes emptyIndexes;
   private final AtomicLong timesEmptied = new AtomicLong();
-  private volatile boolean crowded;
 
   /** {@code entries} is an estimate, which decides how much of the cache is for terms. */
   public CachedStore(Database database, long cacheBytes, long entries) {
@@ -75,8 +71,7 @@ public final class CachedStore implements AutoCloseable {
     cache =
         new ByteCache(
             cacheBytes, Math.clamp(entries * TERM_BYTES_AN_ENTRY, cacheBytes / 10, cacheBytes / 2));
-    packer = database.base().packing().packer;
-    summaries = new RowSummaryCache(database, cache, this::forCache, packer);
+    summaries = new RowSummaryCache(database, cache, packer);
     emptyIndexes = new EmptyIndexes(database);
     loadName = key -> database.get(Family.NAMES, key);
   }
@@ -85,17 +80,8 @@ public final class CachedStore implements AutoCloseable {
     return cache;
   }
 
-  /** From now on it keeps records packed. */
-  void noteCrowded() {
-    crowded = true;
-  }
-
-  byte[] forCache(byte[] record) {
-    return packs(record.length) ? packer.pack(record) : RecordPacker.asIs(record);
-  }
-
-  private boolean packs(int recordBytes) {
-    return crowded && recordBytes >= MIN_PACKED_BYTES;
+  RecordPacker packer() {
+    return packer;
   }
 
   public Database database() {
@@ -146,10 +132,7 @@ public final class CachedStore implements AutoCloseable {
   }
 
   private byte[] loadPacked(byte[] key) {
-    byte[] record = database.packedRecord(key);
-    return packs(RecordPacker.lengthIfWhole(record))
-        ? record
-        : forCache(StateCodec.fold(packer.unpack(record)));
+    return packer.pack(loadEntry(key));
   }
 
   private byte[] loadEntry(byte[] key) {
@@ -419,5 +402,6 @@ public final class CachedStore implements AutoCloseable {
   public void close() {
     database.close();
     cache.close();
+    packer.close();
   }
 }

@@ -94,32 +94,16 @@ public final class Database implements AutoCloseable {
 
   /** Not for {@link Family#INDEX}, which is only scanned. */
   public byte[] get(Family family, byte[] key) {
-    return family == Family.META
-        ? base.get(family, key)
-        : withinOneFold(levels -> levels.get(family, key, base.get(family, key)));
-  }
-
-  /** An entry's record. It is left packed if that frame is all of it, and then has one state. */
-  byte[] packedRecord(byte[] key) {
-    return withinOneFold(levels -> {
-      byte[] stored = base.stored(Family.ENTRIES, key);
-      byte[] later = levels.get(Family.ENTRIES, key, NONE);
-      return later.length == 0 && RecordPacker.lengthIfWhole(stored) > 0
-          ? stored
-          : Family.ENTRIES.join(key, base.packing().packer.unpack(stored), later);
-    });
-  }
-
-  private byte[] withinOneFold(Function<Levels, byte[]> read) {
     ReadLimit.requireDisk();
-    while (true) {
+    while (family != Family.META) {
       long folds = layers.folds();
-      byte[] value = above(read);
+      byte[] value = above(levels -> levels.get(family, key, base.get(family, key)));
       // After a fold the base may have purged an entry that the old levels would bring back.
       if (folds == layers.folds()) {
         return value;
       }
     }
+    return base.get(family, key);
   }
 
   /** About the length of a value, or 0. */

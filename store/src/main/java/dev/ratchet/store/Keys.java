@@ -69,8 +69,6 @@ public final class Keys {
     REACHED('i'),
     /** Only 0.3.0 wrote it. */
     REACHED_BY_FILES('j'),
-    /** Those of {@link Packing}, by number. */
-    DICTIONARY('k'),
     LAYERS('l'),
     ARRIVAL_MINUTES('m'),
     DELETED_NUMBER('n'),

@@ -1,7 +1,5 @@
 package dev.ratchet.store;
 
-import java.util.Collections;
-import java.util.Random;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -11,21 +9,21 @@ import com.github.luben.zstd.ZstdDictTrainer;
 import com.github.luben.zstd.ZstdException;
 import dev.ratchet.model.Invariant;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Packs single records, by a dictionary that it learns from the store's own. That leaves a quarter
- * of a typical record. Safe for any thread, and none waits for another.
- *
- * <p>A packed record is a zero, its dictionary's number, its length before and after in two bytes
- * each, and a zstd frame. Whatever follows that belongs to the record as it is. With the number 0
- * there are no lengths and no frame.
+ * Packs single records for the cache, by a dictionary that it learns from the store's own. That
+ * leaves a quarter of a typical record. The dictionary lasts as long as the cache, and neither is
+ * ever stored. Safe for any thread, and none waits for another.
  */
 final class RecordPacker implements AutoCloseable {
+  /** The base and the units, which every search reads, are smaller. */
+  private static final int MIN_RECORD_BYTES = 256;
+
   /** A larger record is mostly a photo or certificates, which do not shrink. */
   static final int MAX_RECORD_BYTES = 8 << 10;
 
@@ -33,86 +31,26 @@ final class RecordPacker implements AutoCloseable {
   private static final int MAX_SAMPLE_BYTES = 1 << 20;
   private static final int DICTIONARY_BYTES = 16 << 10;
   private static final int LEVEL = 1;
-  private static final int MAX_NUMBER = 255;
 
-  /** One sample in so many is kept back, to compare two dictionaries on. */
-  private static final int SAMPLES_A_TRIAL = 8;
-
-  /** A dictionary is kept for good, so a new one must leave less than this share of the bytes. */
-  private static final double WORTH_REPLACING = 0.8;
-
-  private static final int NUMBER = 1;
-  private static final int LENGTH = 2;
-  private static final int FRAME_LENGTH = 4;
-  private static final int FRAME = 6;
+  /** A zero, and the record's length in two bytes. After a length of 0 it follows as it is. */
+  private static final int HEADER_BYTES = 3;
 
   private static final int CODERS = 64;
 
   /** Keeps two threads' slots out of one line of the processor's cache. */
   private static final int SLOT_SPACING = 16;
 
-  /** Its tables are made on first use, since a start needs few of them. */
-  static final class Dictionary {
-    final int number;
-    final byte[] bytes;
-    private volatile @Nullable ZstdDictCompress packing;
-    private volatile @Nullable ZstdDictDecompress unpacking;
-
-    Dictionary(int number, byte[] bytes) {
-      this.number = number;
-      this.bytes = bytes;
-    }
-
-    private ZstdDictCompress packing() {
-      return packing instanceof ZstdDictCompress made
-          ? made
-          : (packing = new ZstdDictCompress(bytes, LEVEL));
-    }
-
-    private ZstdDictDecompress unpacking() {
-      return unpacking instanceof ZstdDictDecompress made
-          ? made
-          : (unpacking = new ZstdDictDecompress(bytes));
-    }
-  }
+  private record Dictionary(ZstdDictCompress packing, ZstdDictDecompress unpacking) {}
 
   /** Holds native memory, which a thread-local one would leak as its thread ends. */
-  @SuppressWarnings("ReferenceEquality")
   private static final class Coder {
-    private final ZstdCompressCtx packing =
-        new ZstdCompressCtx().setDictID(false).setContentSize(false).setMagicless(true);
-    private final ZstdDecompressCtx unpacking = new ZstdDecompressCtx().setMagicless(true);
-    private final byte[] buffer = new byte[FRAME + (int) Zstd.compressBound(MAX_RECORD_BYTES)];
-    private @Nullable Dictionary packsBy;
-    private @Nullable Dictionary unpacksBy;
+    final ZstdCompressCtx packing = new ZstdCompressCtx().setDictID(false).setContentSize(false);
+    final ZstdDecompressCtx unpacking = new ZstdDecompressCtx();
+    final byte[] buffer = new byte[HEADER_BYTES + (int) Zstd.compressBound(MAX_RECORD_BYTES)];
 
-    byte[] pack(byte[] record, Dictionary dictionary) {
-      if (packsBy != dictionary) {
-        packing.loadDict(dictionary.packing());
-        packsBy = dictionary;
-      }
-      int length =
-          packing.compressByteArray(buffer, FRAME, buffer.length - FRAME, record, 0, record.length);
-      ByteBuffer.wrap(buffer)
-          .put(NUMBER, (byte) dictionary.number)
-          .putChar(LENGTH, (char) record.length)
-          .putChar(FRAME_LENGTH, (char) length);
-      return FRAME + length < record.length ? Arrays.copyOf(buffer, FRAME + length) : asIs(record);
-    }
-
-    byte[] unpack(byte[] packed, Dictionary dictionary) {
-      if (unpacksBy != dictionary) {
-        unpacking.loadDict(dictionary.unpacking());
-        unpacksBy = dictionary;
-      }
-      int length = ByteBuffer.wrap(packed).getChar(LENGTH);
-      int end = frameEnd(packed);
-      byte[] record = new byte[length + packed.length - end];
-      Invariant.check(
-          unpacking.decompressByteArray(record, 0, length, packed, FRAME, end - FRAME) == length,
-          "a record unpacks to its own length");
-      System.arraycopy(packed, end, record, length, packed.length - end);
-      return record;
+    Coder(Dictionary dictionary) {
+      packing.setMagicless(true).loadDict(dictionary.packing);
+      unpacking.setMagicless(true).loadDict(dictionary.unpacking);
     }
 
     void close() {
@@ -123,75 +61,52 @@ final class RecordPacker implements AutoCloseable {
 
   private final AtomicReferenceArray<@Nullable Coder> idle =
       new AtomicReferenceArray<>(CODERS * SLOT_SPACING);
-  private final AtomicReferenceArray<@Nullable Dictionary> dictionaries =
-      new AtomicReferenceArray<>(MAX_NUMBER + 1);
-  private volatile @Nullable Dictionary newest;
+  private volatile @Nullable Dictionary dictionary;
   private volatile boolean closed;
 
-  /** In the order of their numbers. */
-  void add(Dictionary dictionary) {
-    dictionaries.set(dictionary.number, dictionary);
-    newest = dictionary;
-  }
-
-  @Nullable Dictionary newest() {
-    return newest;
-  }
-
-  /** Goes over to a new dictionary, unless the records teach too little that is new. */
+  /** From now on it packs, unless the records teach too little. It learns only once. */
   synchronized void learn(List<byte[]> records) {
-    Dictionary known = newest;
-    int number = known == null ? 1 : known.number + 1;
-    List<byte[]> samples = new ArrayList<>(records);
-    samples.removeIf(record -> record.length > MAX_RECORD_BYTES);
-    // There may be room for only the first.
-    Collections.shuffle(samples, new Random(0));
-    if (number > MAX_NUMBER || samples.size() < MIN_SAMPLES) {
+    List<byte[]> samples = records.stream().filter(RecordPacker::isWorthPacking).toList();
+    if (dictionary != null || samples.size() < MIN_SAMPLES) {
       return;
     }
     ZstdDictTrainer trainer = new ZstdDictTrainer(MAX_SAMPLE_BYTES, DICTIONARY_BYTES, LEVEL);
-    List<byte[]> trial = new ArrayList<>();
-    List<byte[]> lessons = new ArrayList<>();
-    for (int i = 0, bytes = 0; i < samples.size() && bytes < MAX_SAMPLE_BYTES; i++) {
-      (i % SAMPLES_A_TRIAL == 0 ? trial : lessons).add(samples.get(i));
-      bytes += samples.get(i).length;
-    }
-    SharedText.of(lessons).forEach(trainer::addSample);
+    samples.forEach(trainer::addSample);
     try {
-      Dictionary learnt = new Dictionary(number, trainer.trainSamples());
-      if (known == null || packedBytes(trial, learnt) < WORTH_REPLACING * packedBytes(trial, known)) {
-        add(learnt);
-      }
+      byte[] learnt = trainer.trainSamples();
+      dictionary =
+          new Dictionary(new ZstdDictCompress(learnt, LEVEL), new ZstdDictDecompress(learnt));
     } catch (ZstdException e) {
       System.getLogger("dev.ratchet.directory")
-          .log(System.Logger.Level.INFO, "found no way to compress entries: " + e.getMessage());
+          .log(System.Logger.Level.INFO, "the cache keeps entries unpacked: " + e.getMessage());
     }
   }
 
-  private long packedBytes(List<byte[]> records, Dictionary dictionary) {
-    return records.stream().mapToLong(record -> pack(record, dictionary).length).sum();
+  private static boolean isWorthPacking(byte[] record) {
+    return record.length >= MIN_RECORD_BYTES && record.length <= MAX_RECORD_BYTES;
   }
 
   /** Something from which {@link #unpack} makes the record, and often the record itself. */
   byte[] pack(byte[] record) {
-    return newest instanceof Dictionary dictionary ? pack(record, dictionary) : asIs(record);
-  }
-
-  byte[] pack(byte[] record, Dictionary dictionary) {
-    if (record.length > MAX_RECORD_BYTES) {
-      return asIs(record);
+    if (dictionary == null || !isWorthPacking(record)) {
+      return unpacked(record);
     }
     Coder coder = take();
     try {
-      return coder.pack(record, dictionary);
+      byte[] out = coder.buffer;
+      ByteBuffer.wrap(out).putChar(1, (char) record.length);
+      int length =
+          HEADER_BYTES
+              + coder.packing.compressByteArray(
+                  out, HEADER_BYTES, out.length - HEADER_BYTES, record, 0, record.length);
+      return length < record.length ? Arrays.copyOf(out, length) : unpacked(record);
     } finally {
       giveBack(coder);
     }
   }
 
-  /** The form that is no work to unpack. */
-  static byte[] asIs(byte[] record) {
-    return hasHeader(record) ? Keys.join(new byte[NUMBER + 1], record) : record;
+  private static byte[] unpacked(byte[] record) {
+    return hasHeader(record) ? Keys.join(new byte[HEADER_BYTES], record) : record;
   }
 
   /** Bytes without one are the record itself. */
@@ -199,37 +114,30 @@ final class RecordPacker implements AutoCloseable {
     return bytes.length > 0 && bytes[0] == 0;
   }
 
-  /** The length of the record, if these bytes are one frame with nothing after it, or else 0. */
-  static int lengthIfWhole(byte[] bytes) {
-    return hasHeader(bytes) && bytes[NUMBER] != 0 && frameEnd(bytes) == bytes.length
-        ? ByteBuffer.wrap(bytes).getChar(LENGTH)
-        : 0;
-  }
-
-  private static int frameEnd(byte[] packed) {
-    return FRAME + ByteBuffer.wrap(packed).getChar(FRAME_LENGTH);
-  }
-
-  byte[] unpack(byte[] packed) {
-    if (!hasHeader(packed)) {
-      return packed;
-    } else if (packed[NUMBER] == 0) {
-      return Arrays.copyOfRange(packed, NUMBER + 1, packed.length);
+  byte[] unpack(byte[] cached) {
+    if (!hasHeader(cached)) {
+      return cached;
     }
-    Dictionary dictionary = dictionaries.get(Byte.toUnsignedInt(packed[NUMBER]));
-    if (dictionary == null) {
-      throw new IllegalStateException("a record was stored before its dictionary");
+    byte[] record = new byte[ByteBuffer.wrap(cached).getChar(1)];
+    if (record.length == 0) {
+      return Arrays.copyOfRange(cached, HEADER_BYTES, cached.length);
     }
     Coder coder = take();
     try {
-      return coder.unpack(packed, dictionary);
+      int length =
+          coder.unpacking.decompressByteArray(
+              record, 0, record.length, cached, HEADER_BYTES, cached.length - HEADER_BYTES);
+      Invariant.check(length == record.length, "a cached record unpacks to its own length");
+      return record;
     } finally {
       giveBack(coder);
     }
   }
 
   private Coder take() {
-    return idle.getAndSet(slot(), null) instanceof Coder coder ? coder : new Coder();
+    return idle.getAndSet(slot(), null) instanceof Coder coder
+        ? coder
+        : new Coder(Objects.requireNonNull(dictionary));
   }
 
   private void giveBack(Coder coder) {

@@ -29,9 +29,6 @@ final class RocksOptions implements AutoCloseable {
   private static final int DICTIONARY_BYTES = 16 << 10;
   private static final int TRAINING_BYTES = 512 << 10;
 
-  /** A block of packed records would shrink by about RocksDB's own threshold, an eighth. */
-  private static final String WORTH_COMPRESSING = "max_compressed_bytes_per_kb=700";
-
   /** What a compaction buffers for its dictionary is pinned in the block cache. */
   private static final long DICTIONARY_BUFFER_BYTES = MIB;
 
@@ -162,10 +159,8 @@ final class RocksOptions implements AutoCloseable {
   private ColumnFamilyOptions withDictionary() {
     Properties withoutSetter = new Properties();
     withoutSetter.setProperty(
-        "compression_opts", "{" + WORTH_COMPRESSING + "}");
-    withoutSetter.setProperty(
         "bottommost_compression_opts",
-        "{enabled=true;" + WORTH_COMPRESSING + ";max_dict_bytes="
+        "{enabled=true;max_dict_bytes="
             + DICTIONARY_BYTES
             + ";max_dict_buffer_bytes="
             + DICTIONARY_BUFFER_BYTES

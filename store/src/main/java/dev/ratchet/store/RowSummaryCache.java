@@ -1,6 +1,5 @@
 package dev.ratchet.store;
 
-import java.util.function.UnaryOperator;
 import dev.ratchet.model.Invariant;
 import dev.ratchet.state.Row;
 import dev.ratchet.state.RowSummaries;
@@ -15,12 +14,10 @@ public final class RowSummaryCache {
 
   private final Database database;
   private final ByteCache cache;
-  private final UnaryOperator<byte[]> forCache;
   private final RecordPacker packer;
   private volatile boolean kept;
 
-  RowSummaryCache(Database database, ByteCache cache, UnaryOperator<byte[]> forCache, RecordPacker packer) {
-    this.forCache = forCache;
+  RowSummaryCache(Database database, ByteCache cache, RecordPacker packer) {
     this.packer = packer;
     this.database = database;
     this.cache = cache;
@@ -76,8 +73,8 @@ public final class RowSummaryCache {
         });
     for (int i = 0; i < pages.length; i++) {
       long first = start + (long) i * RowSummaries.PAGE_IDS;
-      cache.offer(CachedStore.BRIEFS, Keys.number(first), forCache.apply(pages[i].toPage()), ticket);
+      cache.offer(CachedStore.BRIEFS, Keys.number(first), packer.pack(pages[i].toPage()), ticket);
     }
-    return forCache.apply(pages[(int) (firstId - start) / RowSummaries.PAGE_IDS].toPage());
+    return packer.pack(pages[(int) (firstId - start) / RowSummaries.PAGE_IDS].toPage());
   }
 }

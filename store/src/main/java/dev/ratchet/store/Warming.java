@@ -44,8 +44,7 @@ public final class Warming {
     double meanBytes = sample.stream().mapToInt(record -> record.length).average().orElse(0);
     // Terms, names and the tables take about a third.
     if (entries * meanBytes > store.cacheBytes() * 2.0 / 3) {
-      database.base().packing().learn(sample);
-      store.noteCrowded();
+      store.packer().learn(sample);
     }
   }
 
@@ -92,7 +91,7 @@ public final class Warming {
             copy(
                 space,
                 space == CachedStore.ENTRY
-                    ? store.forCache(StateCodec.fold(at.value()))
+                    ? store.packer().pack(StateCodec.fold(at.value()))
                     : at.value());
             return ++read < SLICE_KEYS;
           });

@@ -1,7 +1,5 @@
 package dev.ratchet.store;
 
-import java.util.HexFormat;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,41 +29,6 @@ class RecordPackerTest {
 
     assertThat(packed).hasSizeLessThan(person(5000).length / 4);
     assertThat(packer.unpack(packed)).isEqualTo(person(5000));
-  }
-
-  @Test
-  void itTakesANewDictionaryOnlyOnceTheRecordsHaveChanged() {
-    learnPeople();
-    packer.learn(IntStream.range(500, 1000).mapToObj(RecordPackerTest::person).toList());
-    assertThat(packer.newest().number).isOne();
-
-    byte[] earlier = packer.pack(person(5000));
-    packer.learn(IntStream.range(0, 500).mapToObj(i -> record(i, 104729)).toList());
-
-    assertThat(packer.pack(record(5000, 104729))).hasSizeLessThan(person(5000).length / 4);
-    assertThat(packer.unpack(earlier)).isEqualTo(person(5000));
-  }
-
-  @Test
-  void whatIsAppendedToAPackedRecordBelongsToIt() {
-    learnPeople();
-    byte[] longer = Keys.join(packer.pack(person(7)), noise(9000));
-
-    assertThat(packer.unpack(longer)).isEqualTo(Keys.join(person(7), noise(9000)));
-    assertThat(RecordPacker.lengthIfWhole(longer)).isZero();
-  }
-
-  @Test
-  void aDictionaryHasNothingThatOnlyOneRecordHas() {
-    List<String> hashes =
-        IntStream.range(0, 500).mapToObj(i -> HexFormat.of().formatHex(noise(i + 16), 0, 16)).toList();
-    packer.learn(
-        IntStream.range(0, 500)
-            .mapToObj(i -> Keys.join(Keys.join(person(i), hashes.get(i).getBytes(UTF_8)), person(i)))
-            .toList());
-
-    assertThat(new String(packer.newest().bytes, ISO_8859_1))
-        .doesNotContain(hashes.stream().map(hash -> hash.substring(8, 24)).toList());
   }
 
   @Test
@@ -108,12 +71,8 @@ class RecordPackerTest {
   }
 
   private static byte[] person(int number) {
-    return record(number, 7919);
-  }
-
-  private static byte[] record(int number, int kind) {
     StringBuilder text = new StringBuilder("uid=u" + number);
-    IntStream.range(0, 40).forEach(i -> text.append(" attribute").append(i * kind));
+    IntStream.range(0, 40).forEach(i -> text.append(" attribute").append(i * 7919));
     return text.append(number * 31L).toString().getBytes(UTF_8);
   }
 

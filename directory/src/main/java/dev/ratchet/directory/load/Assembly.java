@@ -1,6 +1,5 @@
 package dev.ratchet.directory.load;
 
-import java.util.concurrent.ConcurrentSkipListMap;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.index.Index;
@@ -48,9 +47,6 @@ final class Assembly {
    */
   final Map<Long, byte[]> furtherClaims = new ConcurrentHashMap<>();
 
-  /** By ID. A spooled entry has its attributes as its record will. */
-  final Map<Long, byte[]> samples = new ConcurrentSkipListMap<>();
-
   private final List<ImportSegment> segments;
   private final NameTable names;
   private final TreeOrder order;
@@ -81,16 +77,12 @@ final class Assembly {
     sidIndex = sids.number();
   }
 
-  /** Hands each entry to the segment of its final ID, and keeps some as {@link #samples}. */
-  void moveEntries(ImportSegment segment, long entriesASample) {
+  /** Hands each entry to the segment of its final ID. */
+  void moveEntries(ImportSegment segment) {
     while (segment.entries.next() instanceof ByteReader in) {
       long id = order.finalId(in.varLong());
       int length = in.varInt();
-      int start = in.skip(length);
-      segmentOf(id).receive(id, in.array(), start, length);
-      if (id % entriesASample == 0) {
-        samples.put(id, Arrays.copyOfRange(in.array(), start, start + length));
-      }
+      segmentOf(id).receive(id, in.array(), in.skip(length), length);
     }
   }
 

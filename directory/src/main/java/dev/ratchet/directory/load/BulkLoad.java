@@ -62,11 +62,8 @@ public final class BulkLoad implements AutoCloseable {
   /** A segment's keys, with room for the collector. */
   private static final long HEAP_BYTES_A_THREAD = 96 << 20;
 
-  /** A smaller directory stays in the cache, so its entries need no order and no packing. */
-  private static final long MIN_ENTRIES_BEYOND_CACHE = 30_000;
-
-  /** So many entries teach the dictionary by which all are packed. */
-  private static final int SAMPLES = 1000;
+  /** A smaller directory stays in the cache, so the order of its entries does not matter. */
+  private static final long MIN_ENTRIES_IN_TREE_ORDER = 30_000;
 
   private static final int USUAL_ENTRY_BYTES = 1024;
 
@@ -229,14 +226,10 @@ public final class BulkLoad implements AutoCloseable {
       KeySorter sorter = new KeySorter(() -> newSpool(SMALL_BLOCK_BYTES));
       Tables tables = new Tables(database, this::newFile);
       Assembly assembly = new Assembly(segments, names, order, catalog, sorter, tables, problems);
-      boolean small = entries.sum() < MIN_ENTRIES_BEYOND_CACHE;
-      if (!small) {
+      if (entries.sum() >= MIN_ENTRIES_IN_TREE_ORDER) {
         order.assignIds(segments.size());
       }
-      inParallel(segments, segment -> assembly.moveEntries(segment, entries.sum() / SAMPLES + 1));
-      if (!small) {
-        database.packing().learn(List.copyOf(assembly.samples.values()));
-      }
+      inParallel(segments, assembly::moveEntries);
       inParallel(segments, assembly::resolveMembers);
       inParallel(segments, segment -> assembly.writeEntries(segment, newFile()));
       inParallel(sorter.parts(), assembly::writeKeys);

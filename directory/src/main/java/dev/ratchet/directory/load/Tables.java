@@ -46,7 +46,7 @@ final class Tables {
         writer = database.tableWriter(family, file);
         bytes = 0;
       }
-      writer.put(key, family == Family.ENTRIES ? database.packing().forBase(value) : value);
+      writer.put(key, value);
       bytes += key.length + value.length;
       if (bytes >= MAX_FILE_BYTES) {
         close();

@@ -1,6 +1,5 @@
 package dev.ratchet.directory.upkeep;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.directory.apply.NameKeys;
 import dev.ratchet.directory.apply.ParkedLinks;
 import dev.ratchet.directory.apply.PurgedEntries;
@@ -101,7 +100,7 @@ final class FoldedEntry {
       PurgedEntries.noteLate(published.store().database(), id, state, batch);
       batch.delete(Family.ENTRIES, Keys.number(id));
     } else {
-      batch.put(Family.ENTRIES, Keys.number(id), forBase(StateCodec.encode(state)));
+      batch.put(Family.ENTRIES, Keys.number(id), StateCodec.encode(state));
     }
     if (state.live() && row.length > 0) {
       EntryState added = stored.length == 0 ? state : later.getLast();
@@ -120,12 +119,6 @@ final class FoldedEntry {
     replaceTimes(first, fragment ? null : state, stale);
     stale.forEach(key -> batch.delete(Family.INDEX, key));
     return this;
-  }
-
-  private byte[] forBase(byte[] record) {
-    return published.layers().folder().format.getAsInt() >= Format.SIXTH
-        ? published.store().database().base().packing().forBase(record)
-        : record;
   }
 
   /** A mount may bring a delete again, which must not put off its purge. */

@@ -1,10 +1,5 @@
 package dev.ratchet.directory.reference;
 
-import dev.ratchet.store.BaseTables;
-import dev.ratchet.store.Family;
-import dev.ratchet.store.Keys;
-import dev.ratchet.model.Format;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Directory;
@@ -217,19 +212,6 @@ final class ModelledServer implements AutoCloseable {
     open();
   }
 
-  /** As a store does that has outgrown its cache. Some runs do not, so records come in all forms. */
-  private void packFromNowOn() {
-    BaseTables base = directory.published().store().database().base();
-    List<byte[]> samples = new ArrayList<>();
-    base.sweep(
-        Family.ENTRIES,
-        Keys.number(0),
-        Keys.number(-1),
-        at -> samples.addAll(Collections.nCopies(10, at.value())) && samples.size() < 100);
-    base.packing().learn(samples);
-    directory.published().layers().folder().format = () -> Format.SIXTH;
-  }
-
   private void open() throws IOException {
     int batchSize = 1 + new Random(history.size()).nextInt(400);
     Folder folder = data.current();
@@ -242,9 +224,6 @@ final class ModelledServer implements AutoCloseable {
     directory = Directory.open(disk.entries(), settings);
     if (directory.reachedUsn() > disk.journal().lastUsn()) {
       throw new DamagedException("the entries are ahead of the journal");
-    }
-    if (history.size() % 4 != 1) {
-      packFromNowOn();
     }
     List<Change> journaled = read(0, disk.journal().lastUsn());
     assertThat(contents(journaled)).isEqualTo(contents(history));
