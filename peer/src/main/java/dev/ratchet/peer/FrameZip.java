@@ -7,8 +7,8 @@ import dev.ratchet.model.MalformedException;
 import io.netty.util.concurrent.FastThreadLocal;
 
 /**
- * Compresses the frames of links, for an event loop. Making zstd's contexts costs as much as a small
- * frame does, so each loop keeps its own until it ends.
+ * Compresses the frames of links, for an event loop. Making zstd's contexts costs as much as a
+ * small frame does, so each loop keeps its own until it ends.
  */
 final class FrameZip {
   private static final int LEVEL = 1;

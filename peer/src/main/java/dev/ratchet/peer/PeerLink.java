@@ -3,7 +3,6 @@ package dev.ratchet.peer;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Format;
-import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.NewerFormatException;
 import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.wire.Message;
@@ -167,5 +166,4 @@ final class PeerLink implements Conversation {
       open.send(frame.writeBytes(out.array(), 0, out.size()));
     }
   }
-
 }

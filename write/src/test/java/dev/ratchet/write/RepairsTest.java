@@ -6,17 +6,17 @@ import static dev.ratchet.write.fixture.WritableStore.delete;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.directory.migrate.Migrations;
+import dev.ratchet.directory.migrate.Repair;
 import dev.ratchet.model.Format;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.Op;
+import dev.ratchet.store.RowWatch;
 import dev.ratchet.write.fixture.WritableStore;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import dev.ratchet.store.RowWatch;
-import dev.ratchet.directory.migrate.Migrations;
-import dev.ratchet.directory.migrate.Repair;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,7 +54,8 @@ class RepairsTest {
     long bob = server.entry(BOB).id();
     Set<Long> read = new HashSet<>();
     ScopedValue.where(RowWatch.CURRENT, read::add)
-        .run(() -> Migrations.repairs(new RepairedEntries(server.directory)).forEach(Repair::suspects));
+        .run(() ->
+            Migrations.repairs(new RepairedEntries(server.directory)).forEach(Repair::suspects));
     assertThat(read).contains(nurses).doesNotContain(bob);
   }
 

@@ -45,8 +45,9 @@ public final class Cursor {
   private final Scope scope;
   private final Filter filter;
   private final Access access;
-  private final FirstCandidates head;
 
+  private FirstCandidates head;
+  private boolean guessedScope;
   private BiPredicate<Entry, Attr> wanted = (_, _) -> false;
   private @Nullable Candidates candidates;
   private @Nullable CandidateFilter candidateFilter;
@@ -151,7 +152,9 @@ public final class Cursor {
     done |= head.isWhole();
     for (int work = 0; work < EXAMINED_A_CALL && !done; work++) {
       if (position == batch.glances().size()) {
-        nextBatch();
+        if (!nextBatch()) {
+          return null;
+        }
         work += EXAMINED_A_CALL / 8;
         continue;
       }
@@ -265,9 +268,13 @@ public final class Cursor {
     return null;
   }
 
-  private void nextBatch() {
+  /** False if there is a new head instead. */
+  private boolean nextBatch() {
     if (candidates == null || candidateFilter == null) {
       candidates = choose();
+      if (candidates == null) {
+        return false;
+      }
       candidateFilter =
           new CandidateFilter(published, this::matches, (entry, attr) -> wanted.test(entry, attr));
     }
@@ -277,12 +284,17 @@ public final class Cursor {
     batch = next == null ? NO_BATCH : next;
     position = 0;
     matchesInBatch = 0;
+    return true;
   }
 
-  /** Tries the cheap ways to find few candidates, by filter and by scope, before the dear ones. */
-  private Candidates choose() {
+  /**
+   * Tries the cheap ways to find few candidates, by filter and by scope, before the dear ones. Null
+   * if it has found a new head, and must be asked again after that.
+   */
+  private @Nullable Candidates choose() {
     boolean indexed = Planner.indexed(published, filter, false);
-    IdStream stream = lasting(() -> plan(new Planner(lookup, SELECTIVE, false)));
+    Planner planner = new Planner(lookup, SELECTIVE, false);
+    IdStream stream = lasting(() -> plan(planner));
     int small = indexed ? SELECTIVE : 0;
     Extents.Question question = new Extents.Question(base.id(), scope != Scope.ONE, small);
     Extents extents = published.tree().extents();
@@ -299,6 +311,14 @@ public final class Cursor {
     boolean vast = extent == Extent.VAST;
     if (extent == Extent.SMALL || (!vast && !indexed)) {
       return walk();
+    } else if (indexed && base.id() != EntryId.BASE && !guessedScope) {
+      guessedScope = true;
+      ImportedScope likely = new ImportedScope(published, base.id());
+      head =
+          planner.skipped() instanceof Planner.Span span
+              ? FirstCandidates.partial(likely.firstOf(span))
+              : stream == null ? head : FirstCandidates.partial(likely.firstOf(stream));
+      return null;
     }
     if (stream != null) {
       return limited

@@ -8,6 +8,7 @@ import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.ValueOrder;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.security.access.ReadAccess;
+import dev.ratchet.store.CachedStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * cursor has found every match. So the index only makes rows leave sooner, and the cursor alone
  * answers for none being missed.
  *
- * <p>Nothing says in advance which source is cheaper. The cursor therefore takes a step for each
- * entry that the index gave in vain, and more steps the further the client reads.
+ * <p>Nothing says in advance which source is cheaper. The cursor therefore takes steps for each
+ * entry that the index gave in vain, and more the further the client reads.
  */
 final class SortedMatches implements Ordering {
   /** A result this small is sorted before the index could help. */
@@ -25,6 +26,10 @@ final class SortedMatches implements Ordering {
 
   private static final int ROWS_FOR_ANOTHER_STEP = 256;
 
+  /** The cursor reads neighbours together, where the index needs a block for each entry. */
+  private static final int STEPS_AN_UNCACHED_ENTRY = 12;
+
+  private final CachedStore store;
   private final Cursor cursor;
   private final ServerSideSort heap;
   private final @Nullable ValueOrder index;
@@ -40,6 +45,7 @@ final class SortedMatches implements Ordering {
       Cursor cursor,
       ServerSideSort heap,
       boolean wantsFirstFew) {
+    store = directory.published().store();
     this.cursor = cursor;
     this.heap = heap;
     this.wantsFirstFew = wantsFirstFew;
@@ -60,8 +66,11 @@ final class SortedMatches implements Ordering {
     boolean prefersIndex = (wantsFirstFew && cursorSteps == 0) || heap.isNearlyFull();
     if (index != null && prefersIndex && index.hasNext()) {
       long id = index.next();
-      if (!found.contains(id) && !add(cursor.again(id), access)) {
-        cursorSteps = 1 + rowsGiven / ROWS_FOR_ANOTHER_STEP;
+      if (!found.contains(id)) {
+        int steps = store.cachedRecord(id) == null ? STEPS_AN_UNCACHED_ENTRY : 1;
+        if (!add(cursor.again(id), access)) {
+          cursorSteps = steps + rowsGiven / ROWS_FOR_ANOTHER_STEP;
+        }
       }
     } else {
       cursorSteps = Math.max(0, cursorSteps - 1);
