@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares out the processor time that clients and the machine's other programs leave over. Upkeep
  * rests, and does not lower its priority, so no request waits for a thread that has lost its core.
- * Other servers fetch less from merged layers, so rewrites come before the fold.
+ *
+ * <p>Rewrites leave one core idle, since many layers make every request dearer. Merged ones cost
+ * little, so the fold leaves half of the cores, and requests seldom queue behind it.
  */
 final class SpareTime {
   /** Of a core, on a machine that has nothing to spare. */
@@ -25,13 +27,15 @@ final class SpareTime {
 
   private final DoubleSupplier idleCores;
 
-  /** The cores that stay idle, so that a request finds one at once. */
+  // The cores that stay idle.
   private final double reserve;
+  private final double foldReserve;
 
   /** When each rewrite last asked for its rest. One that has not for a while is asleep or over. */
   private final Map<Object, Long> rewrites = new HashMap<>();
 
   private double allowedCores = 1;
+  private double foldCores = 1;
   private long reviewedNanos;
 
   SpareTime() {
@@ -42,6 +46,7 @@ final class SpareTime {
   SpareTime(DoubleSupplier idleCores, int cores, long nowNanos) {
     this.idleCores = idleCores;
     reserve = Math.min(1, cores / 4.0);
+    foldReserve = cores / 2.0;
     reviewedNanos = nowNanos;
   }
 
@@ -56,22 +61,28 @@ final class SpareTime {
   }
 
   synchronized double restOfFold(long nowNanos) {
-    return restAt(cores(nowNanos) - rewrites.size());
+    review(nowNanos);
+    return restAt(foldCores);
   }
 
   private static double restAt(double share) {
     return 1 / Math.clamp(share, LEAST_SHARE, 1) - 1;
   }
 
-  /** What upkeep may take now. It is at most two more than the rewrites can use. */
+  /** What rewrites may take now. It is at most one more than those under way can use. */
   synchronized double cores(long nowNanos) {
+    review(nowNanos);
+    return allowedCores;
+  }
+
+  private void review(long nowNanos) {
     if (nowNanos - reviewedNanos >= REVIEW_NANOS) {
       reviewedNanos = nowNanos;
       rewrites.values().removeIf(asked -> nowNanos - asked >= 4 * REVIEW_NANOS);
-      double more = GAIN * (idleCores.getAsDouble() - reserve);
-      allowedCores = Math.clamp(allowedCores + more, 0, rewrites.size() + 2);
+      double idle = idleCores.getAsDouble();
+      allowedCores = Math.clamp(allowedCores + GAIN * (idle - reserve), 0, rewrites.size() + 1);
+      foldCores = Math.clamp(foldCores + GAIN * (idle - foldReserve), 0, 1);
     }
-    return allowedCores;
   }
 
   /** Begins at the first review, so that a start does not wait for it. */

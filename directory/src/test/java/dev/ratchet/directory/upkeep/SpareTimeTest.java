@@ -18,8 +18,8 @@ class SpareTimeTest {
       new SpareTime(() -> Math.max(0, 4 - clients - rewrite - fold), 4, 0);
 
   @Test
-  void itTakesWhatClientsLeaveButForOneCore() {
-    run(2.4, false);
+  void theFoldTakesWhatClientsLeaveOfHalfTheCores() {
+    run(1.4, false);
     assertThat(fold).isCloseTo(0.6, within(0.05));
 
     run(0, false);
@@ -29,7 +29,7 @@ class SpareTimeTest {
   @Test
   void itGivesWayToClientsButNeverStops() {
     run(0, true);
-    assertThat(rewrite + fold).isEqualTo(2);
+    assertThat(rewrite + fold).isCloseTo(2, within(0.001));
 
     run(4, true);
     assertThat(new double[] {rewrite, fold})
@@ -38,10 +38,10 @@ class SpareTimeTest {
 
   @Test
   void aRewriteComesBeforeTheFold() {
-    run(1.7, true);
+    run(2.3, true);
 
-    assertThat(rewrite).isEqualTo(1);
-    assertThat(fold).isCloseTo(0.3, within(0.05));
+    assertThat(rewrite).isCloseTo(0.6, within(0.05));
+    assertThat(fold).isCloseTo(SpareTime.LEAST_SHARE, within(0.001));
   }
 
   @Test
