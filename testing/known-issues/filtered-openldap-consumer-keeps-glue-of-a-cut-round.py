@@ -12,7 +12,9 @@ import threading
 from contextlib import suppress
 
 import consumer
-from case import FAULT, add, case, person, small_lab, user
+from case import FAULT, case
+from entries import add, person, user
+from small_lab import small_lab
 
 
 def carry(source: socket.socket, target: socket.socket, cut: threading.Event) -> None:

@@ -10,7 +10,9 @@ out, so the placeholder and its shelf cannot be deleted.
 
 import consumer
 import ldap
-from case import BASE, FAULT, Call, Entry, add, case, entry, person, small_lab, user
+from case import FAULT, case
+from entries import BASE, Call, Entry, add, entry, person, user
+from small_lab import small_lab
 
 OLD, A = f"ou=old,{BASE}", f"ou=a,{BASE}"
 B, C = f"ou=b,{A}", f"ou=c,ou=b,{A}"

@@ -8,7 +8,9 @@ Cause: OpenLDAP deletes a value of such an old RDN twice, and the feed does not 
 """
 
 import consumer
-from case import FAULT, PEOPLE, add, case, person, small_lab, user
+from case import FAULT, case
+from entries import PEOPLE, add, person, user
+from small_lab import small_lab
 
 
 @case

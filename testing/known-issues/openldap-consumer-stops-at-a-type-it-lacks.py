@@ -8,7 +8,9 @@ Cause: the feed cannot know the consumer's schema, and OpenLDAP does not skip an
 
 import consumer
 import ldap
-from case import FAULT, add, case, person, small_lab, until, user
+from case import FAULT, case, until
+from entries import add, person, user
+from small_lab import small_lab
 
 SSH_KEYS = """attributetype ( 1.3.6.1.4.1.24552.500.1.1.1.13 NAME 'sshPublicKey'
   EQUALITY octetStringMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.40 )

@@ -11,7 +11,8 @@ import contextlib
 import ssl
 from pathlib import Path
 
-from case import FAULT, case, require, small_lab, temp
+from case import FAULT, case, require, temp
+from small_lab import small_lab
 
 
 def accepted(server: ssl.SSLContext, authority: Path) -> bool:

@@ -7,7 +7,9 @@ Cause: if both sides of a split answered and one saved, the other would be stale
 with a quorum of the site goes on.
 """
 
-from case import FAULT, add, case, person, small_lab, until
+from case import FAULT, case, until
+from entries import add, person
+from small_lab import small_lab
 
 
 @case

@@ -10,7 +10,9 @@ of the site is enough (GateRule.requireForPlainStart).
 
 import shutil
 
-from case import FAULT, case, person, require, small_lab, until, user
+from case import FAULT, case, require, until
+from entries import person, user
+from small_lab import small_lab
 
 REVERTED = "s0", "s1"
 

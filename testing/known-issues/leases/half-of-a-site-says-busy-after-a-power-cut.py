@@ -8,19 +8,16 @@ Cause: nothing shows that s1 has not forgotten a vote by which s2 went on withou
 (Electorate.isSureMajority). See journal/waits-that-no-rule-ends.md.
 """
 
-from kit.base import FAULT, case, check, person, until, user
-from kit.core import tiny_lab
-from kit.sites import steady
+from case import FAULT, case, until
+from entries import person
+from small_lab import small_lab
 
 
 @case
-def main():
-    with tiny_lab(3, 2, [person("ann")]) as lab:
-        steady(lab)
-        lab.kill(*(lab.ports if FAULT else ["s2"]))
+def main() -> tuple[bool, str]:
+    with small_lab(3, [person("ann")], "--sites=2") as lab:
+        lab.lab("kill", *(lab.urls if FAULT else ["s2"]))
         if FAULT:
-            lab("start", "s0", "s1")
-        until(lambda: lab.signs_in("s0", user("ann")) == 0, 40, 1)
-        code = lab.signs_in("s0", user("ann"))
-    check(code == 0, "half of a site that reaches most voters does not answer")
-    return f"the sign-in got {code}"
+            lab.lab("start", "s0", "s1")
+        served = until(lambda: lab.signs_in("s0", "ann"), 40)
+    return served, f"the sign-in {'succeeded' if served else 'failed'}"

@@ -10,27 +10,22 @@ See journal/waits-that-no-rule-ends.md.
 
 import time
 
-from kit.base import FAULT, SET, case, check, person, until, user
-from kit.core import IF, tiny_lab
-from kit.sites import steady
+from case import FAULT, case, until
+from entries import person, replace, user
+from small_lab import small_lab
 
 
 @case
-def main():
-    with tiny_lab(3, entries=[person("ann")]) as lab:
-        steady(lab)
-        lab.kill("s2")
+def main() -> tuple[bool, str]:
+    with small_lab(3, [person("ann")]) as lab:
+        lab.crash("s2")
         time.sleep(8)
         if FAULT:
-            lab.kill("s1")
-            lab("start", "s1")
+            lab.crash("s1")
+            lab.lab("start", "s1")
             time.sleep(5)
         client = lab.admin("s1")
-
-        def write():
-            return client.do(SET(user("ann"), title="nurse"), IF("(uid=ann)")).code
-
-        until(lambda: write() == 0, 30, 1)
-        code = write()
-    check(code == 0, "conditional writes have stopped")
-    return f"a conditional write got {code}"
+        write = replace(user("ann"), only_if="(uid=ann)", title="nurse")
+        until(lambda: client.do(write).code == 0, 30)
+        code = client.do(write).code
+    return code == 0, f"a conditional write got {code}"

@@ -11,31 +11,27 @@ journal/standby-witness.md for what any other rule would cost.
 
 import time
 
-from kit.base import FAULT, SET, case, check, person, until, user
-from kit.core import tiny_lab
-from kit.sites import steady
+from case import FAULT, case, until
+from entries import person, replace, user
+from small_lab import small_lab
 
 
 @case
-def main():
-    with tiny_lab(4, 2, [person("ann")]) as lab:
-        steady(lab)
-        clients = {name: lab.admin(name) for name in ("s0", "s1")}
-        stopped = []
-        for name, mate in (("s1", "s3"), ("s0", "s2")):
-            lab.kill(mate)
+def main() -> tuple[bool, str]:
+    with small_lab(4, [person("ann")], "--sites=2") as lab:
+        for name, mate in ("s1", "s3"), ("s0", "s2"):
+            lab.crash(mate)
             time.sleep(10)
             if not FAULT:
-                lab("start", mate)
-                steady(lab)
-            lab("partition", "s0,s2", "s1,s3")
+                lab.lab("start", mate)
+                lab.await_health()
+            lab.lab("partition", "s0,s2", "s1,s3")
             if FAULT:
-                lab("start", mate)
-            write = SET(user("ann"), title=name)
-            if not until(lambda: clients[name].do(write).code == 0, 40, 1):
-                stopped.append(name)
-                break
-            lab("heal")
-            steady(lab)
-    check(not stopped, "a site whose two servers are up saves nothing")
-    return f"the sites of {stopped} saved nothing"
+                lab.lab("start", mate)
+            if not until(
+                lambda: lab.succeeds(name, replace(user("ann"), title=name)), 40
+            ):
+                return False, f"the site of {name} saved nothing"
+            lab.lab("heal")
+            lab.await_health()
+    return True, "both sites saved"

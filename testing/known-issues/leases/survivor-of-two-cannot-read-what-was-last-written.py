@@ -14,62 +14,51 @@ HeldReplies still waits for commonUsn, and a list of two cannot shrink without b
 voters (SiteLists.mayChange).
 """
 
-import collections
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
 
-from kit.base import (
-    BIND,
-    FAULT,
-    SEARCH,
-    SET,
-    case,
-    check,
-    forked,
-    person,
-    together,
-    user,
-)
-from kit.core import tiny_lab
+from case import FAULT, case
+from entries import PASSWORD, bind, find, person, replace, user
+from small_lab import Client, small_lab
 
 STAFF = [f"u{n}" for n in range(20)]
 
 
+def edit(client: Client, uid: str, enough: Event) -> None:
+    while not enough.is_set():
+        client.do(replace(user(uid), title=str(time.time())))
+
+
 @case
-def main():
-    with tiny_lab(
-        2,
-        entries=[person(uid) for uid in STAFF] + [person(f"p{n}") for n in range(3000)],
-    ) as lab:
-
-        def edit(uid):
-            client = lab.admin("s0")
-            for n in range(10**9):
-                client.do(SET(user(uid), title=str(n)))
-
+def main() -> tuple[bool, str]:
+    people = map(person, STAFF + [f"p{n}" for n in range(3000)])
+    with small_lab(2, people) as lab, ThreadPoolExecutor(2 * len(STAFF)) as pool:
         for turn in range(1, 6):
-            together(lab.admin, lab.ports)
+            lab.await_health()
+            enough = Event()
+            for uid in STAFF:
+                pool.submit(edit, lab.admin(), uid, enough)
             time.sleep(2)
-            with forked(lambda some: together(edit, some), [STAFF[:10], STAFF[10:]]):
-                time.sleep(2)
-                if FAULT:
-                    lab.kill("s1")
-            time.sleep(1)
-            lab.kill("s1")
+            if not FAULT:
+                enough.set()
+                time.sleep(1)
+            lab.crash("s1")
+            enough.set()
             time.sleep(5)
-            binds = [
-                (client, client.send(BIND(user(uid), "pw")))
-                for uid in STAFF
-                for client in [lab.client("s0")]
-            ]
-            listing = (
-                lab.admin("s0").do(SEARCH("(objectClass=inetOrgPerson)", "uid")).code
+            binds = pool.map(
+                lambda uid: Client(lab.urls["s0"], 20)
+                .do(bind(user(uid), PASSWORD))
+                .code,
+                STAFF,
             )
-            codes = collections.Counter(
-                client.wait(number).code for client, number in binds
-            )
-            if set(codes) != {0} or listing:
+            listing = lab.admin().do(find("(objectClass=inetOrgPerson)")).code
+            codes = Counter(binds)
+            if not (right := set(codes) == {0} and listing == 0):
                 break
-            lab("start", "s1")
-    check(set(codes) == {0}, "people cannot sign in on the server that is left")
-    check(listing == 0, "the accounts cannot be listed")
-    return f"in turn {turn}, sign-ins got {dict(codes)} and the listing got {listing}"
+            lab.lab("start", "s1")
+    return (
+        right,
+        f"in turn {turn}, sign-ins got {dict(codes)} and the listing got {listing}",
+    )

@@ -9,17 +9,24 @@ Cause: StringPrep.prepare folds case after NFKC, and does not compose again. Som
 have a composed form only in lower case.
 """
 
-from kit.base import FAULT, MOD, case, check, person, user
-from kit.signin import Tiny
+import ldap
+
+from case import FAULT, case
+from entries import find, modify, person, user
+from small_lab import small_lab
 
 NAME = "Ha\u01f0i" if FAULT else "Ha\u010di"
 
 
 @case
-def main() -> str:
-    with Tiny(entries=[person("ann", sn=NAME)]) as lab:
+def main() -> tuple[bool, str]:
+    with small_lab(2, [person("ann", sn=NAME)]) as lab:
         admin = lab.admin()
-        found = admin.find(f"(sn={NAME.upper()})")
-        code = admin.answer(MOD(user("ann"), "add", "sn", NAME.upper())).code
-        check(found and code == 20, "the rule does not ignore case")
-    return f"the filter finds {found}, and the add gets {code}"
+        found = admin.must(find(f"(sn={NAME.upper()})"))
+        code = admin.answer(
+            modify(user("ann"), (ldap.MOD_ADD, "sn", NAME.upper()))
+        ).code
+    return (
+        bool(found) and code == 20,
+        f"the filter finds {found}, and the add gets {code}",
+    )

@@ -11,33 +11,22 @@ persists, and OpenLdapDelivery.sendWithAncestors sends no ancestor that the filt
 
 import time
 
-from kit.access import account, ou
-from kit.base import ADD, ADMIN, BASE, FAULT, PEOPLE, SEARCH, Stop, case, check, person
-from kit.base import until
-from kit.connectors import Slapd
-from kit.signin import Tiny
+import consumer
+
+from case import FAULT, case
+from entries import BASE, add, person, unit, user
+from small_lab import small_lab
 
 
 @case
-def main() -> str:
-    with Tiny(entries=[ou("ward"), person("bob")]) as lab:
-        recipe = (
-            f"overlay ppolicy\nsyncrepl rid=1 provider=ldap://127.0.0.1:{lab.ports['s0']}"
-            f' type=refreshAndPersist retry="1 +" searchbase="{BASE}" bindmethod=simple'
-            f' binddn="{ADMIN}" credentials="{lab.password.strip()}"'
-            ' filter="(|(dc=*)(sn=*))"'
-        )
-        with Slapd(None, recipe, log="none") as copy:
-
-            def await_person(uid: str) -> None:
-                if not until(lambda: copy.root().do(SEARCH(f"(uid={uid})")).entries):
-                    raise Stop("the consumer does not follow")
-
-            await_person("bob")
-            time.sleep(2)
-            parent = f"ou=ward,{BASE}" if FAULT else PEOPLE
-            lab.admin().must(ADD(account("ann", parent)))
-            await_person("ann")
-            errors = (copy.folder / "log").read_text().count("rc 32 retrying")
-            check(not errors, "the consumer dropped its connection")
-    return f"it failed {errors} times"
+def main() -> tuple[bool, str]:
+    ann = f"uid=ann,ou=ward,{BASE}" if FAULT else user("ann")
+    with small_lab(2, [unit("ward"), person("bob")]) as lab, consumer.running(
+        lab, wanted="(|(dc=*)(sn=*))"
+    ) as log:
+        consumer.await_entry(user("bob"))
+        time.sleep(2)
+        lab.save("s0", add(person("ann", ann)))
+        consumer.await_entry(ann)
+        errors = log.read_text().count("rc 32 retrying")
+    return not errors, f"it failed {errors} times"

@@ -12,56 +12,42 @@ placeholder that still holds children, which are sent later in the pass, is no l
 
 import subprocess
 import time
+from pathlib import Path
 
-from kit.access import account, ou
-from kit.base import ADMIN, BASE, FAULT, GROUPS, PEOPLE, RENAME, SET, Stop, case, check
-from kit.base import until
-from kit.connectors import Slapd
-from kit.signin import Tiny
+import consumer
+
+from case import FAULT, case, temp
+from entries import PEOPLE, add, person, rename, unit, user
+from small_lab import SmallLab, small_lab
 
 UNITS = 300 if FAULT else 20
 
 
-def unit(name: object) -> str:
+def named(name: object) -> str:
     return f"ou=u{name},{PEOPLE}"
 
 
+def catch_up(lab: SmallLab, folder: Path, mark: str) -> None:
+    with consumer.running(lab, folder=folder):
+        time.sleep(3)
+        lab.save("s0", add(person(mark)))
+        consumer.await_entry(user(mark))
+        time.sleep(2)
+
+
 @case
-def main() -> str:
-    entries = [ou(f"u{n}", PEOPLE) for n in range(UNITS)]
-    entries += [account(f"p{n}", unit(n)) for n in range(UNITS)]
-    with Tiny(2, entries=entries) as lab:
+def main() -> tuple[bool, str]:
+    entries = [unit(f"u{n}", PEOPLE) for n in range(UNITS)]
+    entries += [person(f"p{n}", f"uid=p{n},{named(n)}") for n in range(UNITS)]
+    with small_lab(2, entries) as lab:
+        catch_up(lab, folder := temp(), "first")
         admin = lab.admin()
-        feed = (
-            f"syncrepl rid=1 provider=ldap://127.0.0.1:{lab.ports['s0']} "
-            f'type=refreshAndPersist retry="1 +" searchbase="{BASE}" bindmethod=simple '
-            f'binddn="{ADMIN}" credentials="{lab.password.strip()}"'
-        )
-        with Slapd(None, "overlay ppolicy\n" + feed) as consumer:
-
-            def catch_up(mark: str) -> None:
-                time.sleep(3)
-                admin.must(SET(GROUPS, description=mark))
-                root = consumer.root()
-                if not until(
-                    lambda: root.answer(
-                        ("search_ext", GROUPS, 0, f"(description={mark})")
-                    ).entries
-                ):
-                    raise Stop("the consumer does not catch up")
-                time.sleep(2)
-
-            catch_up("first")
-            consumer.stop()
-            for n in range(0, UNITS, 2):
-                for old, new in (n, "x"), (n + 1, n), ("x", n + 1):
-                    admin.must(RENAME(unit(old), unit(new)))
-            consumer.start()
-            catch_up("second")
-            consumer.stop()
-            stored = subprocess.check_output(
-                ["/usr/sbin/slapcat", "-f", consumer.conf], text=True
-            )
+        for n in range(0, UNITS, 2):
+            for old, new in (n, "x"), (n + 1, n), ("x", n + 1):
+                admin.must(rename(named(old), named(new)))
+        catch_up(lab, folder, "second")
+    stored = subprocess.check_output(
+        ["/usr/sbin/slapcat", "-f", folder / "slapd.conf"], text=True
+    )
     glue = stored.count("structuralObjectClass: glue")
-    check(not glue, "the consumer keeps glue")
-    return f"it holds {glue} entries of glue"
+    return not glue, f"it holds {glue} entries of glue"

@@ -8,32 +8,35 @@ Today: she can read, but each write gets (50), so she needs a reset.
 Cause: no full server heard of the sign-in, so ClientRelay.ticketOf has to make it anew.
 """
 
-from kit.base import FAULT, SET, Stop, case, check, person, team, until, user
-from kit.signin import Tiny, join_read_only, set_policy
-from kit.sites import metric
+from case import FAULT, case, require
+from entries import BASE, POLICY, add, entry, person, replace, user
+from small_lab import result, signed_in, small_lab
+
+ANN = user("ann")
+CLINIC = entry(f"cn=clinic,{BASE}", objectClass="groupOfNames", cn="clinic", member=ANN)
 
 
 @case
-def main() -> str:
-    ann = user("ann")
-    with Tiny(entries=[person("ann"), team("clinic", ann)]) as lab:
+def main() -> tuple[bool, str]:
+    with small_lab(2, [person("ann"), CLINIC]) as lab:
 
-        def await_link(linked: bool) -> None:
-            if not until(lambda: metric(lab, "r1", "read_only_linked") == linked, 60):
-                raise Stop("the link did not change")
+        def await_link(linked: int) -> None:
+            line = f"ratchet_read_only_linked {linked}"
+            require(lambda: line in (lab.page("r1", "metrics") or ""), line)
 
-        join_read_only(lab, "clinic")
-        lab.admin("r1").must(SET(ann, userPassword="old-one"))
-        before = lab.client("r1", ann, "old-one")
-        lab("partition", "r1")
-        await_link(False)
-        hers = lab.client("r1", ann, "old-one") if FAULT else before
-        set_policy(lab.admin(), pwdMaxAge="1")
-        if hers.code or not until(lambda: lab.signs_in("s0", ann, "old-one") == 49, 30):
-            raise Stop("she cannot sign in, or her password does not expire")
-        lab("heal")
-        await_link(True)
-        lab.admin("r1").must(SET(ann, description="the link takes writes"))
-        code = hers.do(SET(ann, userPassword="new-one")).code
-        check(not code, "an open connection cannot change its password")
-    return f"her change gets {code}"
+        lab.lab("join", "r1", "--read-only", "--group", "clinic")
+        lab.admin("r1").must(replace(ANN, userPassword="old-one"))
+        before = signed_in(lab.urls["r1"], ANN, "old-one")
+        lab.lab("partition", "r1")
+        await_link(0)
+        hers = signed_in(lab.urls["r1"], ANN, "old-one") if FAULT else before
+        lab.save("s0", add(entry(POLICY, objectClass="ratchetPolicy", pwdMaxAge="1")))
+        require(
+            lambda: result(lab.urls["s0"], ANN, "old-one") == 49,
+            "her password's expiry",
+        )
+        lab.lab("heal")
+        await_link(1)
+        lab.admin("r1").must(replace(ANN, description="the link takes writes"))
+        code = hers.do(replace(ANN, userPassword="new-one")).code
+    return code == 0, f"her change gets {code}"

@@ -15,65 +15,46 @@ import time
 
 import ldap
 
-from kit.base import BASE, FAULT, MOD, Stop, case, check
-from kit.core import tiny_lab
-from kit.restores import done
-from kit.sites import steady
+from case import FAULT, case, require
+from entries import BASE, entry, modify, values
+from small_lab import Client, small_lab
 
 LIST, FAR = f"cn=allowed,{BASE}", ("s1", "s3")
 
 
+def add_and_delete(client: Client, texts: list[str]) -> None:
+    for how in ldap.MOD_ADD, ldap.MOD_DELETE:
+        client.must(modify(LIST, (how, "description", texts)))
+
+
 @case
-def main():
-    with tiny_lab(
-        5,
-        2,
-        [(LIST, {"objectClass": "device", "cn": "allowed", "description": "first"})],
-    ) as lab:
-        steady(lab)
+def main() -> tuple[bool, str]:
+    allowed = entry(LIST, objectClass="device", cn="allowed", description="first")
+    with small_lab(5, [allowed], "--sites=2") as lab:
         lab.settle()
-        lab("partition", "s0,s2,s4", ",".join(FAR))
-        lab.admin("s1").must(
-            (
-                "modify_ext",
-                LIST,
-                [
-                    (ldap.MOD_ADD, "description", [b"from-afar"]),
-                    (ldap.MOD_REPLACE, "l", [b"afar"]),
-                ],
-            )
+        lab.lab("partition", "s0,s2,s4", ",".join(FAR))
+        edits = (ldap.MOD_ADD, "description", "from-afar"), (
+            ldap.MOD_REPLACE,
+            "l",
+            "afar",
         )
-        lab("stop", *FAR)
-        done(lab.command("remove", *FAR, "--server", "s0"))
+        lab.admin("s1").must(modify(LIST, *edits))
+        lab.lab("stop", *FAR)
+        lab.operate("remove", *FAR, "--server", "s0").check_returncode()
         near = lab.admin("s0")
         for turn in range(55 if FAULT else 1):
-            batch = [f"value-{turn}-{n}" for n in range(10_000)]
-            near.save(
-                [
-                    MOD(LIST, "add", "description", batch),
-                    MOD(LIST, "delete", "description", batch),
-                ],
-                1,
-            )
+            add_and_delete(near, [f"value-{turn}-{n}" for n in range(10_000)])
         for turn in range(8):
             time.sleep(1)
-            near.save(
-                [
-                    MOD(LIST, "add", "description", f"late-{turn}"),
-                    MOD(LIST, "delete", "description", f"late-{turn}"),
-                ],
-                1,
-            )
-        lab("heal")
-        code, said = lab.command("readmit", *FAR, "--server", "s0")
-        if bool(code and "cn=allowed" in said) != bool(FAULT):
-            raise Stop("readmit must refuse exactly if an edit may be lost: " + said)
-        if code:
-            done(lab.command("readmit", *FAR, "--server", "s0", "--accept-loss"))
-        lab("start", *FAR)
-        steady(lab)
-        entry = lab.settle()[LIST]
-        if entry.get("l") != ["afar"]:
-            raise Stop("the write did not arrive at all")
-        check("from-afar" in entry["description"], "half of a saved write has vanished")
-    return f"the list is {entry['description']}, and its location {entry['l']}"
+            add_and_delete(near, [f"late-{turn}"])
+        lab.lab("heal")
+        readmit = "readmit", *FAR, "--server", "s0"
+        said = lab.operate(*readmit)
+        refused = bool(said.returncode) and "cn=allowed" in said.stdout + said.stderr
+        assert refused == FAULT, "readmit must refuse exactly if an edit may be lost"
+        if said.returncode:
+            lab.operate(*readmit, "--accept-loss").check_returncode()
+        lab.lab("start", *FAR)
+        require(lambda: lab.admin().must(values(LIST, "l")) == ["afar"], "the write")
+        listed = lab.admin().must(values(LIST, "description"))
+    return "from-afar" in listed, f"the location has arrived, and the list is {listed}"

@@ -12,31 +12,35 @@ still sign in.
 import hmac
 import time
 
-from kit.base import ADD, BIND, FAULT, Stop, case, check, person, policy, user
-from kit.signin import Tiny
+from case import FAULT, case
+from entries import PASSWORD, POLICY, add, bind, entry, person, user
+from small_lab import Client, small_lab
 
-SECRET = b"a-secret-of-20-bytes"
+SECRET = "a-secret-of-20-bytes"
 
 
 def code_now() -> str:
-    digest = hmac.digest(SECRET, (int(time.time()) // 30).to_bytes(8, "big"), "sha1")
+    digest = hmac.digest(
+        SECRET.encode(), (int(time.time()) // 30).to_bytes(8, "big"), "sha1"
+    )
     number = int.from_bytes(digest[digest[-1] & 15 :][:4], "big") & 0x7FFFFFFF
     return f"{number % 10**6:06}"
 
 
 @case
-def main() -> str:
-    ann = person("ann", objectClass=["inetOrgPerson", "extensibleObject"])
-    ann[1]["oathSecret"] = SECRET
-    with Tiny(4, sites=2, entries=[ann]) as lab:
-        lab.admin().must(ADD(policy(ratchetNeedsCode="TRUE")))
+def main() -> tuple[bool, str]:
+    ann = person(
+        "ann", objectClass=["inetOrgPerson", "extensibleObject"], oathSecret=SECRET
+    )
+    with small_lab(4, [ann], "--sites=2") as lab:
+        lab.save(
+            "s0",
+            add(entry(POLICY, objectClass="ratchetPolicy", ratchetNeedsCode="TRUE")),
+        )
         lab.split() if FAULT else lab.settle()
-        time.sleep(
-            30 - time.time() % 30
-        )  # Both tries then fall within one code's life.
-        request = BIND(user("ann"), "pw" + code_now())
-        first, second = (lab.client(name).answer(request).code for name in ("s0", "s1"))
-        if first:
-            raise Stop(f"her own sign-in gets {first}")
-        check(second == 49, "the code works twice")
-    return f"the repeated sign-in gets {second}"
+        # Both tries then fall within one code's life.
+        time.sleep(30 - time.time() % 30)
+        request = bind(user("ann"), PASSWORD + code_now())
+        Client(lab.urls["s0"], 20).must(request)
+        second = Client(lab.urls["s1"], 20).answer(request).code
+    return second == 49, f"the repeated sign-in gets {second}"

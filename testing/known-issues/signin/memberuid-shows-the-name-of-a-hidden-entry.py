@@ -10,24 +10,37 @@ Cause: HiddenNames looks only at values that name an entry. A `memberUid` is pla
 which may stand for any number of entries, or for none.
 """
 
-from kit.access import read_rule
-from kit.base import ADD, FAULT, Stop, case, check, group, person, team, user
-from kit.signin import Tiny
+from case import FAULT, case
+from entries import BASE, PASSWORD, add, entry, find, person, user, values
+from small_lab import signed_in, small_lab
+
+WARD = f"cn=ward,{BASE}"
 
 
 @case
-def main() -> str:
-    posix = {"objectClass": "posixGroup", "cn": "ward", "gidNumber": "7"}
+def main() -> tuple[bool, str]:
     ward = (
-        (group("ward"), {**posix, "memberUid": ["ann", "bob"]})
+        entry(
+            WARD,
+            objectClass="posixGroup",
+            cn="ward",
+            gidNumber="7",
+            memberUid=["ann", "bob"],
+        )
         if FAULT
-        else team("ward", user("ann"), user("bob"))
+        else entry(
+            WARD,
+            objectClass="groupOfNames",
+            cn="ward",
+            member=[user("ann"), user("bob")],
+        )
     )
-    with Tiny(entries=[person("ann"), person("bob"), ward]) as lab:
-        lab.admin().must(ADD(read_rule("hide", ratchetScope=user("ann"))))
-        bob = lab.client("s0", user("bob"), "pw")
-        if bob.find("(uid=ann)"):
-            raise Stop("the rule hides nothing")
-        shown = bob.get(group("ward"), "member", "memberUid")
-        check("ann" not in str(shown), "Bob reads the hidden name")
-    return f"Bob is shown {shown}"
+    rule = entry(
+        "cn=hide,cn=config", objectClass="ratchetReadRule", ratchetScope=user("ann")
+    )
+    with small_lab(2, [person("ann"), person("bob"), ward]) as lab:
+        lab.save("s0", add(rule))
+        bob = signed_in(lab.urls["s0"], user("bob"), PASSWORD)
+        assert not bob.must(find("(uid=ann)")), "the rule hides nothing"
+        shown = bob.must(values(WARD, "member")) + bob.must(values(WARD, "memberUid"))
+    return "ann" not in str(shown), f"Bob is shown {shown}"

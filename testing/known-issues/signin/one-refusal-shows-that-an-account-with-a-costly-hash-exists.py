@@ -6,7 +6,7 @@ Expected: the refusals take the same time. Here a difference counts only if it i
 100 ms and over a factor of two.
 
 Today: the first refusal of each account takes as long as its hash, and that of the
-dearer one always does. In the control the hashes are {SSHA}.
+dearer one always does. In the control the hashes are {SHA}.
 
 Cause: RefusalTime follows only the hashes that the server has computed in the last ten
 minutes, and stops at 1 s.
@@ -14,47 +14,47 @@ minutes, and stops at 1 s.
 
 import base64
 import hashlib
+import time
+from statistics import median
+from uuid import uuid4
 
-from kit.base import BIND, FAULT, Stop, case, check, person, ssha, timed, user
-from kit.core import tiny_lab
-from kit.sites import steady
+from case import FAULT, case
+from entries import PASSWORD, bind, person, user
+from small_lab import Client, small_lab
+
+SALT = b"sixteen-byte-slt"
 
 
-def pbkdf2(rounds):
-    text = lambda data: base64.b64encode(data).decode().rstrip("=").replace("+", ".")
-    return f"{{PBKDF2-SHA256}}{rounds}${text(b'sixteen-byte-slt')}${text(hashlib.pbkdf2_hmac('sha256', b'pw', b'sixteen-byte-slt', rounds))}"
+def pbkdf2(rounds: int) -> str:
+    digest = hashlib.pbkdf2_hmac("sha256", PASSWORD.encode(), SALT, rounds)
+    texts = (
+        base64.b64encode(data, b"./").decode().rstrip("=") for data in (SALT, digest)
+    )
+    return f"{{PBKDF2-SHA256}}{rounds}$" + "$".join(texts)
 
 
 @case
-def main():
-    hashes = (
-        {"usual": pbkdf2(600_000), "dear": pbkdf2(6_000_000)}
-        if FAULT
-        else {"usual": ssha("pw"), "dear": ssha("pw")}
+def main() -> tuple[bool, str]:
+    people = [
+        person(uid, userPassword=pbkdf2(rounds)) if FAULT else person(uid)
+        for uid, rounds in (("usual", 600_000), ("dear", 6_000_000))
+    ]
+    with small_lab(2, people) as lab:
+
+        def refusal(uid: object) -> float:
+            client, began = Client(lab.urls["s0"], 60), time.monotonic()
+            assert client.do(bind(user(str(uid)), str(uuid4()))).code == 49
+            return time.monotonic() - began
+
+        times = [
+            (uid, median(refusal(uuid4()) for _ in range(3)), refusal(uid))
+            for uid in ("usual", "dear", "dear")
+        ]
+        Client(lab.urls["s0"], 60).must(bind(user("dear"), PASSWORD))
+    return (
+        all(took < max(unknown + 0.1, 2 * unknown) for _, unknown, took in times),
+        ", ".join(
+            f"{uid} {took * 1000:.0f} ms against {unknown * 1000:.0f}"
+            for uid, unknown, took in times
+        ),
     )
-    with tiny_lab(
-        2, entries=[person(uid, userPassword=value) for uid, value in hashes.items()]
-    ) as lab:
-        steady(lab)
-        tries = iter(range(1000))
-
-        def refusal(uid):
-            client = lab.client("s0", timeout=60)
-            reply, seconds = timed(
-                lambda: client.do(BIND(user(uid), f"wrong-{next(tries)}"))
-            )
-            if reply.code != 49:
-                raise Stop(f"a wrong password got result {reply.code}")
-            return seconds
-
-        unknown = lambda: sorted(refusal(f"nobody{next(tries)}") for _ in range(3))[1]
-        figures = []
-        for uid in ("usual", "dear", "dear"):
-            usual, took = unknown(), refusal(uid)
-            check(
-                took < max(usual + 0.1, 2 * usual), f"the refusal of {uid} stands out"
-            )
-            figures.append(f"{uid} {took * 1000:.0f} ms against {usual * 1000:.0f}")
-        if lab.client("s0", user("dear"), "pw", timeout=60).code:
-            raise Stop("the dear hash does not sign in")
-    return ", ".join(figures)

@@ -11,7 +11,9 @@ import os
 import subprocess
 import time
 
-from case import BASE, FAULT, add, case, entry, read, small_lab, temp, until
+from case import FAULT, case, temp, until
+from entries import BASE, add, entry, read
+from small_lab import small_lab
 from harness.lab import LAUNCHER
 
 LAST = entry(f"ou=last,{BASE}", objectClass="organizationalUnit", ou="last")

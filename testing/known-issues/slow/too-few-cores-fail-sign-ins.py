@@ -9,7 +9,8 @@ import os
 import re
 import subprocess
 
-from case import FAULT, case, small_lab, temp
+from case import FAULT, case, temp
+from small_lab import small_lab
 from harness.lab import LAUNCHER
 
 ENTRIES = "--entries=2000"

@@ -13,42 +13,39 @@ they count towards its 16 MiB (Forgetting, EntrySize).
 
 import time
 
-from kit.base import FAULT, Lab, MOD, case, check, group
+import ldap
 
-NETGROUP = group("hosts")
+from case import FAULT, case
+from entries import BASE, Call, entry, modify
+from small_lab import small_lab
+
+NETGROUP = f"cn=hosts,{BASE}"
 
 
-def hosts(night):
+def hosts(night: int) -> list[str]:
     return [f"(h{night}-{n},,)" for n in range(10_000)]
 
 
+def edit(how: int, triples: list[str]) -> Call:
+    return modify(NETGROUP, (how, "nisNetgroupTriple", triples))
+
+
 @case
-def main():
-    with Lab(
-        3,
-        entries=[
-            (
-                NETGROUP,
-                {
-                    "objectClass": "nisNetgroup",
-                    "cn": "hosts",
-                    "nisNetgroupTriple": hosts(0),
-                },
-            )
-        ],
-        heap="512m",
-        settings=["cache-size=64M"],
-    ) as lab:
+def main() -> tuple[bool, str]:
+    group = entry(
+        NETGROUP, objectClass="nisNetgroup", cn="hosts", nisNetgroupTriple=hosts(0)
+    )
+    with small_lab(3, [group]) as lab:
         lab.settle()
-        lab.kill("s2")
-        client = lab.admin("s0")
+        lab.crash("s2")
+        client = lab.admin()
         for night in range(1, 106 if FAULT else 29):
-            client.must(MOD(NETGROUP, "delete", "nisNetgroupTriple", hosts(night - 1)))
-            if code := client.answer(
-                MOD(NETGROUP, "add", "nisNetgroupTriple", hosts(night))
-            ).code:
+            client.must(edit(ldap.MOD_DELETE, hosts(night - 1)))
+            if (code := client.answer(edit(ldap.MOD_ADD, hosts(night))).code) != 0:
                 break
         time.sleep(5)
-        last = client.answer(MOD(NETGROUP, "add", "nisNetgroupTriple", "(new,,)")).code
-        check(not code and not last, "the netgroup takes no new host")
-        return f"the add of night {night} got {code}, and that of one host {last}"
+        last = client.answer(edit(ldap.MOD_ADD, ["(new,,)"])).code
+    return (
+        code == last == 0,
+        f"the add of night {night} got {code}, and that of one host {last}",
+    )

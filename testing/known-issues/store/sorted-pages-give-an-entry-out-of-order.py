@@ -8,21 +8,35 @@ Today: she comes last, with the lowest number.
 Cause: ServerSideSort keeps each entry's key and ID, and reads the entry when it is sent.
 """
 
-from kit.base import FAULT, PEOPLE, SEARCH, SET, Page, case, check, person, user
-from kit.signin import Tiny
+import ldap
+from ldap.controls import SimplePagedResultsControl
 from ldap.controls.sss import SSSRequestControl
+
+from case import FAULT, case
+from entries import PEOPLE, person, replace, user
+from small_lab import Client, small_lab
+
+
+def page(reader: Client, size: int, cookie: bytes) -> tuple[list[str], bytes]:
+    controls = [
+        SSSRequestControl(True, ["roomNumber"]),
+        SimplePagedResultsControl(True, size, cookie),
+    ]
+    search = PEOPLE, ldap.SCOPE_SUBTREE, "(roomNumber=*)", ["roomNumber"]
+    _, found, _, answers = reader.must(
+        lambda link: link.result3(link.search_ext(*search, serverctrls=controls))
+    )
+    rooms = [attributes["roomNumber"][0].decode() for _, attributes in found]
+    return rooms, next(
+        c.cookie for c in answers if isinstance(c, SimplePagedResultsControl)
+    )
 
 
 @case
-def main() -> str:
-    people = [person(f"p{n}", roomNumber=str(n)) for n in range(1, 5)]
-    search = SEARCH("(roomNumber=*)", "roomNumber", base=PEOPLE)
-    order = SSSRequestControl(True, ["roomNumber"])
-    with Tiny(entries=people) as lab:
+def main() -> tuple[bool, str]:
+    with small_lab(2, [person(f"p{n}", roomNumber=str(n)) for n in range(1, 5)]) as lab:
         reader = lab.admin()
-        first = reader.must(search, order, Page(True, 2, b""))
-        lab.admin().must(SET(user("p4"), **{"roomNumber" if FAULT else "title": "0"}))
-        rest = reader.must(search, order, Page(True, 9, first.cookie))
-        rooms = [entry["roomnumber"][0] for _, entry in first.entries + rest.entries]
-        check(rooms == sorted(rooms), "an entry is out of order")
-    return f"the pages give the rooms {', '.join(rooms)}"
+        rooms, cookie = page(reader, 2, b"")
+        lab.save("s0", replace(user("p4"), **{"roomNumber" if FAULT else "title": "0"}))
+        rooms += page(reader, 9, cookie)[0]
+    return rooms == sorted(rooms), f"the pages give the rooms {', '.join(rooms)}"

@@ -1,4 +1,4 @@
-"""What the scripts share: the verdict, a small lab, and a few entries."""
+"""A script's verdict, and its waits."""
 
 import os
 import shutil
@@ -7,27 +7,14 @@ import sys
 import tempfile
 import time
 import traceback
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
-
-import ldif
-from ldap.ldapobject import SimpleLDAPObject
-
-from harness.connection import Connection
-from harness.lab import Lab
+from typing import TypeVar
 
 # A control run leaves the fault out, to show that the script can pass.
 FAULT = not os.environ.get("CASE_CONTROL")
-PORT = 10_000
-BASE = "dc=fernwood,dc=example"
-ADMIN, PEOPLE = f"cn=admin,{BASE}", f"ou=people,{BASE}"
-PASSWORD = "pw"
 
 T = TypeVar("T")
-Entry = tuple[str, dict[str, list[bytes]]]
-Call = Callable[[SimpleLDAPObject], Any]
 
 
 def case(body: Callable[[], tuple[bool, str]]) -> None:
@@ -60,75 +47,3 @@ def until(condition: Callable[[], T], seconds: float = 60) -> T:
 def require(condition: Callable[[], object], what: str) -> None:
     if not until(condition):
         raise TimeoutError(f"gave up waiting for {what}")
-
-
-def entry(dn: str, **attributes: str | list[str]) -> Entry:
-    return dn, {
-        name: [value.encode() for value in ([v] if isinstance(v, str) else v)]
-        for name, v in attributes.items()
-    }
-
-
-def user(uid: str) -> str:
-    return f"uid={uid},{PEOPLE}"
-
-
-def person(uid: str, dn: str = "") -> Entry:
-    names = dict.fromkeys(("uid", "cn", "sn"), uid)
-    return entry(
-        dn or user(uid), objectClass="inetOrgPerson", userPassword=PASSWORD, **names
-    )
-
-
-def add(new: Entry) -> Call:
-    return lambda link: link.add_s(new[0], list(new[1].items()))
-
-
-def read(dn: str) -> Call:
-    return lambda link: link.read_s(dn)
-
-
-def result(url: str, dn: str, password: str, *calls: Call) -> int | None:
-    """Signs in on a new connection and makes the calls. None means no answer."""
-    connection = Connection(url, 10)
-    code = connection.do(lambda link: link.simple_bind_s(dn, password)).code
-    for call in calls:
-        code = connection.do(call).code if code == 0 else code
-    connection.close()
-    return code
-
-
-class SmallLab(Lab):
-    def succeeds(self, server: str, *calls: Call) -> bool:
-        """Whether the server does this for the administrator at the first try."""
-        return result(self.urls[server], ADMIN, self.password(), *calls) == 0
-
-    def save(self, server: str, call: Call) -> None:
-        require(lambda: self.succeeds(server, call), f"a write on {server}")
-
-    def signs_in(self, server: str, uid: str) -> bool:
-        return result(self.urls[server], user(uid), PASSWORD) == 0
-
-    def await_health(self) -> None:
-        require(lambda: not self.operate("status", "--check").returncode, "health")
-
-
-@contextmanager
-def small_lab(
-    servers: int, entries: Iterable[Entry] = (), file: Path | None = None
-) -> Iterator[SmallLab]:
-    """A healthy lab of one site, with these entries or those of the file."""
-    lab = SmallLab(temp() / "lab")
-    if not file:
-        with open(file := temp() / "in.ldif", "w") as out:
-            top = entry(BASE, objectClass="domain", dc="fernwood")
-            unit = entry(PEOPLE, objectClass="organizationalUnit", ou="people")
-            for dn, attributes in top, unit, *entries:
-                ldif.LDIFWriter(out).unparse(dn, attributes)
-    options = f"--servers={servers}", f"--base-port={PORT}", "--set=cache-size=128M"
-    try:
-        lab.lab("up", f"--ldif={file}", *options)
-        lab.await_health()
-        yield lab
-    finally:
-        lab.command("lab", "kill", str(lab.root), *lab.urls)

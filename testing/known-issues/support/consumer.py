@@ -6,7 +6,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from case import ADMIN, BASE, PORT, SmallLab, read, require, result, temp, until
+from case import require, temp, until
+from entries import ADMIN, BASE, read
+from small_lab import PORT, SmallLab, result
 
 ROOT, ROOT_PASSWORD = f"cn=root,{BASE}", "secret"
 URL = f"ldap://127.0.0.1:{PORT + 320}"
@@ -30,10 +32,14 @@ def loses_its_glue(log: Path) -> tuple[bool, str]:
 
 @contextmanager
 def running(
-    lab: SmallLab, schema: str = "", wanted: str = "(objectClass=*)", provider: str = ""
+    lab: SmallLab,
+    schema: str = "",
+    wanted: str = "(objectClass=*)",
+    provider: str = "",
+    folder: Path | None = None,
 ) -> Iterator[Path]:
-    """Yields its log."""
-    folder = temp()
+    """Yields its log. Given the folder of an earlier one, it goes on with that one's database."""
+    folder = folder or temp()
     config, log = folder / "slapd.conf", folder / "log"
     config.write_text(
         f"""include /etc/ldap/schema/core.schema
@@ -61,4 +67,4 @@ syncrepl rid=1 provider={provider or lab.urls["s0"]} type=refreshAndPersist retr
         try:
             yield log
         finally:
-            slapd.kill()
+            slapd.terminate()  # A kill could cost it its cookie.

@@ -9,21 +9,28 @@ Cause: a server that has had no line to the owner for 10 s checks by itself, so 
 cut-off site can go on adding people.
 """
 
-from kit.base import FAULT, SET, case, check, person, user
-from kit.core import unique
-from kit.signin import Tiny
+from case import FAULT, case
+from entries import add, entry, find, person, replace, user
+from small_lab import small_lab
+
+MAIL = "ward@fernwood.example"
+RULE = entry(
+    "cn=unique,cn=config", objectClass="ratchetUniqueRule", ratchetAttribute="mail"
+)
 
 
 @case
-def main() -> str:
-    mail = "ward@fernwood.example"
-    with Tiny(4, sites=2, entries=[person("ann"), person("bob")]) as lab:
-        unique(lab, "mail")
-        north, south = lab.split() if FAULT else (lab.admin("s0"), lab.admin("s1"))
-        north.must(SET(user("ann"), mail=mail))
-        code = south.answer(SET(user("bob"), mail=mail)).code
-        lab("heal")
+def main() -> tuple[bool, str]:
+    with small_lab(4, [person("ann"), person("bob")], "--sites=2") as lab:
+        lab.save("s0", add(RULE))
         lab.settle()
-        holders = lab.admin().find(f"(mail={mail})")
-        check(len(holders) == 1, "two people have one address")
-    return f"the second write gets {code}, and {len(holders)} entries have the address"
+        north, south = lab.split() if FAULT else (lab.admin("s0"), lab.admin("s1"))
+        north.must(replace(user("ann"), mail=MAIL))
+        code = south.answer(replace(user("bob"), mail=MAIL)).code
+        lab.lab("heal")
+        lab.settle()
+        holders = len(lab.admin().must(find(f"(mail={MAIL})")))
+    return (
+        holders == 1,
+        f"the second write gets {code}, and {holders} entries have the address",
+    )

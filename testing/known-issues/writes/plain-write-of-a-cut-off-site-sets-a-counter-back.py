@@ -10,24 +10,27 @@ Cause: a conditional write stops waiting for a site that has been out of reach f
 and the later plain write wins at the heal.
 """
 
-from kit.base import FAULT, SET, case, check, person, user
-from kit.core import IF
-from kit.signin import Tiny
+from case import FAULT, case
+from entries import Call, person, replace, user, values
+from small_lab import small_lab
+
+COUNTER = user("counter")
+
+
+def move(old: int, new: int) -> Call:
+    return replace(COUNTER, only_if=f"(roomNumber={old})", roomNumber=str(new))
 
 
 @case
-def main() -> str:
-    counter = user("counter")
-    with Tiny(4, sites=2, entries=[person("counter", roomNumber="1")]) as lab:
-        sides = list(lab.split())
-        if sides[0].answer(SET(counter, roomNumber="1"), IF("(roomNumber=1)")).code:
-            sides.reverse()
-        owners, other = sides
+def main() -> tuple[bool, str]:
+    with small_lab(4, [person("counter", roomNumber="1")], "--sites=2") as lab:
+        owners, other = lab.split()
+        if owners.answer(move(1, 1)).code:
+            owners, other = other, owners
         for number in 1, 2, 3:
-            step = SET(counter, roomNumber=str(number + 1))
-            owners.must(step, IF(f"(roomNumber={number})"))
-        other.do(SET(counter, roomNumber="2"), *[IF("(roomNumber=1)")] * (not FAULT))
-        lab("heal")
-        shown = lab.settle()[counter]["roomnumber"]
-        check(shown == ["4"], "the counter went back")
-    return f"after the heal the counter is {shown[0]}"
+            owners.must(move(number, number + 1))
+        other.do(replace(COUNTER, roomNumber="2") if FAULT else move(1, 2))
+        lab.lab("heal")
+        lab.settle()
+        (shown,) = lab.admin().must(values(COUNTER, "roomNumber"))
+    return shown == "4", f"after the heal the counter is {shown}"

@@ -1,4 +1,4 @@
-"""A job's write stays in the network for three seconds. Meanwhile another client replaces
+"""A job's write stays in the network for four seconds. Meanwhile another client replaces
 the same value, and gets success. (Control: the job's write arrives first.)
 
 Expected (docs/guarantees.md): a saved write is not undone by an older one.
@@ -9,46 +9,27 @@ Cause: an LDAP request carries no date. A server dates it by when it could first
 it, and cannot know how long it was on its way.
 """
 
-import contextlib
-import socket
-import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from kit.base import ADMIN, FAULT, PORT, SET, Client, case, check, later, person, user
-from kit.signin import Tiny
+from case import FAULT, case
+from entries import ADMIN, person, replace, user, values
+from relay import Relay
+from small_lab import PORT, signed_in, small_lab
 
-
-def carry(source: socket.socket, target: socket.socket, free: threading.Event) -> None:
-    with contextlib.suppress(OSError):
-        while data := source.recv(65536):
-            free.wait()
-            target.sendall(data)
-
-
-def relay(listener: socket.socket, port: int, upward: threading.Event) -> None:
-    client, _ = listener.accept()
-    server = socket.create_connection(("127.0.0.1", port))
-    (always := threading.Event()).set()
-    later(carry, server, client, always)
-    carry(client, server, upward)
+ANN = user("ann")
 
 
 @case
-def main() -> str:
-    ann, upward = user("ann"), threading.Event()
-    listener = socket.create_server(("127.0.0.1", PORT + 5000))
-    with listener, Tiny(entries=[person("ann")]) as lab:
+def main() -> tuple[bool, str]:
+    with small_lab(2, [person("ann")]) as lab, ThreadPoolExecutor() as pool:
+        relay = Relay(PORT + 5000, ("127.0.0.1", lab.port("s0")))
         desk = lab.admin()
-        upward.set()
-        later(relay, listener, lab.ports["s0"], upward)
-        job = Client(PORT + 5000, ADMIN, lab.password)
-        if FAULT:
-            upward.clear()
-        sent = job.send(SET(ann, title="older"))
+        job = signed_in(f"ldap://127.0.0.1:{PORT + 5000}", ADMIN, lab.password())
+        relay.upward = 4 if FAULT else 0
+        sent = pool.submit(job.do, replace(ANN, title="older"))
         time.sleep(3)
-        desk.must(SET(ann, title="newer"))
-        upward.set()
-        code = job.wait(sent).code
-        title = desk.get(ann, "title")["title"]
-        check(title == ["newer"], "the older write undid the newer")
-    return f"the job's write gets {code}, and the title is {title[0]}"
+        desk.must(replace(ANN, title="newer"))
+        code = sent.result().code
+        (title,) = desk.must(values(ANN, "title"))
+    return title == "newer", f"the job's write gets {code}, and the title is {title}"

@@ -1,1 +1,0 @@
-"""Labs, faults and clients for the scripts in the folders by subject."""
