@@ -10,16 +10,33 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.FieldSource;
 import picocli.CommandLine;
 
 @Isolated("Its seeds would queue behind every other test, within its own time limit.")
 class RandomSeedsTest {
+  private static CompletableFuture<Report> larger;
+  private static List<CompletableFuture<Void>> stories;
+
+  /** Each test waits mostly for one long seed, so they all run side by side. */
+  @BeforeAll
+  static void start() {
+    Executor threads = task -> Thread.ofPlatform().start(task);
+    larger = CompletableFuture.supplyAsync(() -> run(1, 60), threads);
+    stories =
+        LongStream.rangeClosed(1, 10)
+            .mapToObj(seed -> CompletableFuture.runAsync(() -> tellTwice(seed, threads), threads))
+            .toList();
+  }
+
   @Test
   void firstSeedsKeepEveryPromise() {
     Tally tally = new Tally();
@@ -32,25 +49,29 @@ class RandomSeedsTest {
   }
 
   @Test
-  void aLargerClusterKeepsEveryPromise() {
-    assertThat(run(1, 60).servers()).isEqualTo(60);
+  void aLargerClusterKeepsEveryPromise() throws Exception {
+    assertThat(larger.get().servers()).isEqualTo(60);
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
-  void oneSeedTellsTheSameStoryTwice(long seed) {
+  @FieldSource("stories")
+  void oneSeedTellsTheSameStoryTwice(CompletableFuture<Void> story) throws Exception {
+    story.get();
+  }
+
+  private static void tellTwice(long seed, Executor threads) {
     List<String> first = new ArrayList<>();
     List<String> second = new ArrayList<>();
-    List<Report> reports =
+    List<CompletableFuture<Report>> runs =
         Stream.of(
                 new Simulation(seed, Simulation.ANY_SIZE).tracing(first::add, true),
                 new Simulation(seed, Simulation.ANY_SIZE).tracing(second::add, true),
                 new Simulation(seed, Simulation.ANY_SIZE))
-            .parallel()
-            .map(Simulation::run)
+            .map(simulation -> CompletableFuture.supplyAsync(simulation::run, threads))
             .toList();
+    List<Report> reports = runs.stream().map(CompletableFuture::join).toList();
 
-    assertThat(second).isNotEmpty().isEqualTo(first);
+    assertThat(second).as("seed %d", seed).isNotEmpty().isEqualTo(first);
     assertThat(reports.getLast().violation()).isNull();
     assertThat(reports.getLast()).as("tracing changes nothing").isEqualTo(reports.getFirst());
   }
