@@ -49,6 +49,9 @@ final class Troubles {
     /** The run has not been alone since. */
     long silentUntil;
 
+    /** What was confirmed as its last silence began. A run that starts in a cut has nothing. */
+    long silentUsn;
+
     long lookedAt;
 
     Confirmations(long usn) {
@@ -145,6 +148,7 @@ final class Troubles {
         Confirmations run = confirmations.computeIfAbsent(core, _ -> new Confirmations(usn));
         if (now - run.cameAfter >= SavedInTwoSites.SILENCE - MILLISECOND) {
           run.silentUntil = now + LOOK;
+          run.silentUsn = run.cameAfter > 0 ? run.usn : 0;
         }
         if (usn > run.usn) {
           run.usn = usn;
@@ -187,10 +191,15 @@ final class Troubles {
   boolean hasLongBacklog(Machine machine, Replica core) {
     long now = world.scheduler.now();
     long linkedAt = Math.max(lastAt, machine.thawedAt()) + RECOVERY;
+    boolean isLong = queuedAt.containsKey(machine.site());
     if (confirmations.get(core) instanceof Confirmations run) {
       linkedAt = Math.min(linkedAt, run.silentUntil);
+      // A server counts all that its journal has, whichever site it came from.
+      isLong |=
+          duration(machine.site()) >= SavedInTwoSites.SILENCE
+              && core.ledger().lastWriteUsn() - run.silentUsn > longBacklog;
     }
-    return queuedAt.containsKey(machine.site())
+    return isLong
         && now - linkedAt <= linkedAt - aloneSince.getOrDefault(machine.site(), now);
   }
 
