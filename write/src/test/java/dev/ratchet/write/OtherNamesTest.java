@@ -141,6 +141,19 @@ class OtherNamesTest extends TwoStores {
     assertMerged("tag", "1", "2");
   }
 
+  /** A known issue, so the ended value is expected back. */
+  @Test
+  void anEndedValueReturnsOnceEachNameHasBeenAnAttributeOfItsOwn() {
+    defined(TEXT, "badge: 0");
+    save(east, define("( 'tag' 'badge' )", TEXT), modify(BOB, "add: tag|tag: ended"));
+    save(west, modify(BOB, "replace: badge|badge: 2"));
+    assertMerged("tag", "2");
+
+    String badge = "( 1.3.6.1.4.1.32473.2 NAME 'badge' EQUALITY " + TEXT + " )";
+    save(east, define("'tag'", TEXT) + "|attributeTypes: " + badge);
+    assertMerged("tag", "ended");
+  }
+
   private static WriteOptions ifTag(String value) {
     return WriteOptions.NONE.asserting(Filter.equals("tag", value)).needingOwner();
   }
