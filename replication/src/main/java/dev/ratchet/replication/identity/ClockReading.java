@@ -50,6 +50,15 @@ record ClockReading(long least, long most, long at) {
     return lagBehind(other) <= millis && other.lagBehind(this) <= millis;
   }
 
+  /** These bounds, moved no further than it takes to have them within the other's on one side. */
+  ClockReading movedInto(ClockReading other) {
+    long by =
+        lagBehind(other) > 0
+            ? other.least - least
+            : other.lagBehind(this) > 0 ? other.most - most : 0;
+    return new ClockReading(least + by, most + by, at);
+  }
+
   /** A slow answer says little, so an earlier one stands unless the clock has been set. */
   ClockReading narrowedBy(@Nullable ClockReading earlier) {
     ClockReading old = earlier == null ? null : earlier.asOf(at);

@@ -247,7 +247,9 @@ public final class ClusterClock {
         mine != null
             && next.lagBehind(mine) > LEAP_MILLIS
             && readings(voters, now).stream().anyMatch(voter -> voter.isWithin(near, mine));
-    time = stays ? mine : next.narrowedBy(mine);
+    // A slow answer that just misses the time must not leave a wrong clock all of its width.
+    ClockReading nearby = mine != null && next.isWithin(LEAP_MILLIS, mine) ? mine.movedInto(next) : mine;
+    time = stays ? mine : next.narrowedBy(nearby);
   }
 
   private boolean goesBack(ClockReading next, long now) {

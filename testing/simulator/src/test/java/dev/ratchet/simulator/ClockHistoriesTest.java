@@ -42,6 +42,25 @@ class ClockHistoriesTest {
     assertDatedInOrder(story, "B", "A", "D");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
+  void aSlowAnswerGivesAWrongClockNoRoom(long error) {
+    for (double phase = 0; phase < 2; phase += 0.5) {
+      Story story = Story.of(3);
+      story.server("A").setClockError(error);
+      story.seconds(4 + phase);
+      // The delay is on the way that widens the reading towards A's clock.
+      for (String other : List.of("A", "B")) {
+        story.stall(error < 0 ? "C" : other, error < 0 ? other : "C");
+      }
+      story.server("C").setClockError(Long.signum(error) * 50);
+      story.seconds(2);
+      story.cluster.heal();
+      story.seconds(0.01);
+      assertIsRight(story, "A");
+    }
+  }
+
   @Test
   void theFirstWriteAfterAStartIsDatedInOrder() {
     Story story = Story.of(3);
