@@ -47,6 +47,7 @@
 - [Each server decided the time by itself](each-server-has-its-own-time.md)
 - [A clock that was once ahead stopped all trims](journal-is-never-trimmed-after-a-clock-was-ahead.md)
 - [One slewed clock ran a cut-off site ahead](one-slewing-clock-runs-a-cut-off-site-ahead.md)
+- [A slow answer let a wrong clock date writes](slow-answer-lets-a-wrong-clock-date-writes.md)
 - [Two servers without the time wait for a mount](two-servers-without-the-time-wait-for-a-mount.md)
 - [Two sites that disagree on the time save nothing](two-sites-that-disagree-on-the-time-save-nothing.md)
 - [Two slow clocks dated a third server's writes an hour back](two-slow-clocks-backdate-a-right-servers-writes.md)
@@ -1134,6 +1135,7 @@
 - [A server that is removed during a cut signs in deleted users](server-that-is-removed-in-a-cut-signs-in-deleted-users.md)
 - [A server without the cluster's time signed in an account that had ended](server-without-the-clusters-time-signs-in-an-ended-account.md)
 - [A sign-in in a cut does not end the source's count of typos](sign-in-in-a-cut-does-not-end-the-sources-count.md)
+- [Writes seemed to have become slow during a cut](slow-writes-of-a-generated-cut.md)
 - [A server with a long journal that no run had written threw at its start](summary-before-the-first-run.md)
 - [Servers that a writer had not counted stood in for it](uncounted-server-stands-in.md)
 - [The upgrade ended a role that had been widened on purpose](upgrade-voids-rules-that-were-widened.md)

@@ -248,7 +248,8 @@ public final class ClusterClock {
             && next.lagBehind(mine) > LEAP_MILLIS
             && readings(voters, now).stream().anyMatch(voter -> voter.isWithin(near, mine));
     // A slow answer that just misses the time must not leave a wrong clock all of its width.
-    ClockReading nearby = mine != null && next.isWithin(LEAP_MILLIS, mine) ? mine.movedInto(next) : mine;
+    ClockReading nearby =
+        mine != null && next.isWithin(LEAP_MILLIS, mine) ? mine.movedInto(next) : mine;
     time = stays ? mine : next.narrowedBy(nearby);
   }
 

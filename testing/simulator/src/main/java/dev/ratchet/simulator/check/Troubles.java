@@ -199,8 +199,7 @@ final class Troubles {
           duration(machine.site()) >= SavedInTwoSites.SILENCE
               && core.ledger().lastWriteUsn() - run.silentUsn > longBacklog;
     }
-    return isLong
-        && now - linkedAt <= linkedAt - aloneSince.getOrDefault(machine.site(), now);
+    return isLong && now - linkedAt <= linkedAt - aloneSince.getOrDefault(machine.site(), now);
   }
 
   private void noteSilence() {
