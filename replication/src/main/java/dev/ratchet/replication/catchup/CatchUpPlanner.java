@@ -16,6 +16,7 @@ import dev.ratchet.replication.wire.Message.LayerMessage;
 import dev.ratchet.replication.wire.Message.LayerRelease;
 import dev.ratchet.replication.wire.Message.LayerReply;
 import dev.ratchet.replication.wire.Message.LayersBusy;
+import dev.ratchet.replication.wire.Message.LayersLeft;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -73,6 +74,7 @@ public final class CatchUpPlanner {
       case LayerRelease _ -> supply.released(peer);
       case LayerReply reply -> fetch.received(peer, reply);
       case LayersBusy busy -> fetch.received(peer, busy);
+      case LayersLeft left -> fetch.received(peer, left);
       case Fetching news -> site.received(peer, news);
     }
   }
@@ -105,7 +107,7 @@ public final class CatchUpPlanner {
   public void send() {
     supply.send();
     site.tell(fetch.news());
-    if (supply.isIdle() && !seed.isUnderWay() && !isAnyAhead()) {
+    if (supply.isIdle() && !seed.isUnderWay() && !isAnyAhead() && !site.areComing()) {
       fetch.tidy();
     }
   }
@@ -212,7 +214,7 @@ public final class CatchUpPlanner {
     if (fetch.laggingSource() instanceof Peer slow && leaves(slow)) {
       fetch.end();
     }
-    if (fetch.isUnderWay() || goesOnReplaying()) {
+    if (fetch.isUnderWay() || fetch.letsOthersPass() || goesOnReplaying()) {
       return;
     }
     Peer best = chooseSource();

@@ -21,6 +21,7 @@ import dev.ratchet.replication.wire.Message.LayerAsk;
 import dev.ratchet.replication.wire.Message.LayerRelease;
 import dev.ratchet.replication.wire.Message.LayerReply;
 import dev.ratchet.replication.wire.Message.LayersBusy;
+import dev.ratchet.replication.wire.Message.LayersLeft;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -76,6 +77,7 @@ final class LayerFetch {
   private final SiteFetches site;
   private final LayerSupply supply;
   private final Sources sources;
+  private final ChainPlace place;
   private final Deque<Unapplied> unapplied = new ArrayDeque<>();
   private final Map<String, Long> shunnedUntil = new HashMap<>();
   private final Map<String, Long> replayedUntil = new HashMap<>();
@@ -101,6 +103,9 @@ final class LayerFetch {
   private long awaitedAt = NEVER;
 
   private boolean outrun;
+
+  /** When the first of the fetches for the coming mount began. */
+  private long healBeganAt = NEVER;
 
   private long lastTicket;
   private long question;
@@ -130,6 +135,7 @@ final class LayerFetch {
     this.pacing = pacing;
     this.layers = layers;
     this.site = site;
+    place = new ChainPlace(self, site);
     usnAtStart = log.lastUsn();
     vector = log.ledger().vector();
   }
@@ -149,6 +155,7 @@ final class LayerFetch {
   void ask(Peer peer) {
     source = peer;
     patientUntil = self.now() + PATIENCE_MILLIS;
+    site.asking(peer);
     question = ++lastTicket;
     peer.send(new LayerAsk(question, vector.headsSince(0)));
     if (!peer.isLocal()) {
@@ -171,6 +178,20 @@ final class LayerFetch {
         turnToReplay(peer);
       }
     }
+  }
+
+  void received(Peer peer, LayersLeft left) {
+    if (peer.equals(source) && left.question() == question && taken != null) {
+      place.measure(bytesLeft(taken) - left.bytes(), taken.gain.bytes());
+    }
+  }
+
+  private long bytesLeft(Taken fetch) {
+    return topUp == null ? fetch.gain.bytes() - layers.intake().bytes() : 0;
+  }
+
+  boolean letsOthersPass() {
+    return place.letsOthersPass();
   }
 
   void received(Peer peer, LayerReply reply) {
@@ -199,6 +220,8 @@ final class LayerFetch {
     } else {
       taken = new Taken(peer, offer, gain, self.now(), wastesWan(peer, offer, gain.count()));
       pace = new FetchPace(self, peers);
+      place.taken();
+      healBeganAt = Math.min(healBeganAt, self.now());
       hasFiles = true;
       lackOfRoom = null;
       self.note(
@@ -318,6 +341,9 @@ final class LayerFetch {
     if (pace != null) {
       pace.measure(layers.intake());
     }
+    if (taken != null) {
+      supply.tellLeft(taken.offer, bytesLeft(taken));
+    }
     if (taken != null && topUp != null) {
       awaitSite(taken, topUp);
     }
@@ -337,6 +363,13 @@ final class LayerFetch {
         fail(source, "it sends nothing");
       } else if (pace != null && pace.hangs()) {
         release();
+      } else if (taken != null
+          && self.isServing()
+          && place.isTooSlow()
+          && !supply.borrower().isEmpty()) {
+        self.note(Notice.CATCHING_UP, "this server copies too slowly, so it lets the others go first");
+        place.giveWay();
+        end();
       } else if (taken != null && isSlowerThanReplay(taken)) {
         self.note(Notice.CATCHING_UP, "the line is too slow for layers that are mostly held here");
         turnToReplay(source);
@@ -358,7 +391,7 @@ final class LayerFetch {
     if (!readied || more.isPending()) {
       barrier = null;
     } else if (barrier == null) {
-      barrier = new MountBarrier(self, peers, site, members, fetch.beganAt);
+      barrier = new MountBarrier(self, peers, site, members, healBeganAt, fetch.beganAt);
       awaitedAt = NEVER;
     }
   }
@@ -369,6 +402,7 @@ final class LayerFetch {
   private void mount(LayerOffer offer, Mount gain, long beganAt) {
     Mount mount = offer.mountOn(vector::countedHead);
     end();
+    forgetHeal();
     if (mount == null || !log.mount(new Mount(gain.layers(), mount.ranges(), mount.controls()))) {
       return;
     }
@@ -452,8 +486,14 @@ final class LayerFetch {
   /** Files of a failed fetch stay until the catch-up is over, since the next may need the same. */
   void tidy() {
     if (self.isServing() && !isUnderWay()) {
+      forgetHeal();
       discardFiles();
     }
+  }
+
+  private void forgetHeal() {
+    healBeganAt = NEVER;
+    place.forget();
   }
 
   /** Not while the store needs them for a mount, which may be an earlier run's. */

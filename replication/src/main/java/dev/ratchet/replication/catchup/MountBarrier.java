@@ -33,21 +33,23 @@ final class MountBarrier {
   private final Peers peers;
   private final SiteFetches site;
   private final MemberLists members;
-  private final long beganAt;
+  private final long patientUntil;
+  private final long lullMillis;
   private final long readyAt;
   private final long graceMillis;
   private int mostReady;
   private long movedAt;
 
-  /** Begins as this server is ready. {@code beganAt} is when its fetch began. */
-  MountBarrier(LocalRun self, Peers peers, SiteFetches site, MemberLists members, long beganAt) {
+  /** Begins as this server is ready. Its last fetch began later than the heal if it changed source. */
+  MountBarrier(LocalRun self, Peers peers, SiteFetches site, MemberLists members, long healBeganAt, long beganAt) {
     this.self = self;
     this.peers = peers;
     this.site = site;
     this.members = members;
-    this.beganAt = beganAt;
+    patientUntil = healBeganAt + LEAST_GRACE_MILLIS;
     readyAt = self.now();
     graceMillis = Math.max(LEAST_GRACE_MILLIS, readyAt - beganAt);
+    lullMillis = Math.max(LEAST_LULL_MILLIS, (readyAt - beganAt) / PARTS_OF_A_FETCH);
   }
 
   /** For how long a server may keep a mate waiting that took so long to get ready. */
@@ -78,10 +80,9 @@ final class MountBarrier {
       mostReady = ready.size();
       movedAt = self.now();
     }
-    long lull = Math.max(LEAST_LULL_MILLIS, (readyAt - beganAt) / PARTS_OF_A_FETCH);
     return self.reached(readyAt + GRACES_WITHOUT_QUORUM * graceMillis)
         || (members.hasQuorum(ready)
             && (site.goneAhead().isPresent()
-                || self.reached(Math.max(beganAt + LEAST_GRACE_MILLIS, movedAt + lull))));
+                || self.reached(Math.max(patientUntil, movedAt + lullMillis))));
   }
 }

@@ -24,6 +24,9 @@ final class SiteFetches {
   /** The ends of announced offers that were of no use here. */
   private final Set<Position> declined = new HashSet<>();
 
+  /** The peer that was last asked, unless it has since been without an offer to pass on. */
+  private @Nullable Peer steady;
+
   SiteFetches(Peers peers, Vector vector) {
     this.peers = peers;
     this.vector = vector;
@@ -31,6 +34,13 @@ final class SiteFetches {
 
   void received(Peer peer, Fetching news) {
     heard.put(peer, news);
+    if (news.end() == null && peer.equals(steady)) {
+      steady = null;
+    }
+  }
+
+  void asking(Peer peer) {
+    steady = peer;
   }
 
   void tell(Fetching own) {
@@ -53,9 +63,9 @@ final class SiteFetches {
     }
   }
 
-  /** Whatever that peer is fetching need not be asked for again. */
+  /** Whatever that peer is fetching need not be asked for again, if it answered for that. */
   void decline(Peer peer) {
-    if (heard.get(peer) instanceof Fetching news && news.end() instanceof Position end) {
+    if (peer.equals(steady) && heard.get(peer) instanceof Fetching news && news.end() instanceof Position end) {
       declined.add(end);
     }
   }
@@ -119,6 +129,10 @@ final class SiteFetches {
     return peers.active().stream()
         .filter(peer -> peer.isLocal() && peer.isServing() && CatchUpPlanner.isAhead(peer))
         .findFirst();
+  }
+
+  boolean isAnySeeking() {
+    return heard.containsValue(Fetching.SEEKING);
   }
 
   /** False while that mate is seeking, fetching or readying layers. */

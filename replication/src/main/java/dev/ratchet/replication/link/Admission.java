@@ -15,6 +15,7 @@ final class Admission {
   private static final long TAIL_MILLIS = 25;
   private static final long STUCK_MILLIS = 50;
   private static final long MEASURED_MILLIS = 100;
+  private static final long PACE_MILLIS = 5 * MEASURED_MILLIS;
   private static final int SHORTEST_TAIL = 512;
   private static final int LONGEST_TAIL = 8192;
 
@@ -31,9 +32,11 @@ final class Admission {
   private final Pacing pacing;
   private long tail = SHORTEST_TAIL;
   private long measuredAt;
-  private long measuredUsn;
+  private long measuredChanges;
   private double lastPerMilli = 1;
   private long drainedBy;
+  private long drainBeganAt;
+  private long changesBeforeDrain;
   private long confirmedUsn;
   private long movedAt;
 
@@ -43,7 +46,6 @@ final class Admission {
     this.log = log;
     this.applier = applier;
     this.peers = peers;
-    measuredUsn = applier.appliedUsn();
   }
 
   /** Whether the oldest message that waits from a peer is to be journaled now. */
@@ -129,24 +131,36 @@ final class Admission {
     if (millis < MEASURED_MILLIS) {
       return;
     }
-    double perMilli = (double) (applier.appliedUsn() - measuredUsn) / millis;
+    // A mount says nothing of how fast single changes get through.
+    double perMilli = (double) (applier.appliedOneByOne() - measuredChanges) / millis;
     lastPerMilli = perMilli > 0 ? perMilli : lastPerMilli;
     measuredAt = self.now();
-    measuredUsn = applier.appliedUsn();
+    measuredChanges = applier.appliedOneByOne();
+    boolean late = isLate();
+    // With one round trip, a tail that waits only for its witness would never grow.
+    long roundTrip = Math.max(witnessRoundTripMillis(), pacing.offSiteMillis());
+    long wanted = (long) (perMilli * (TAIL_MILLIS + 2 * (roundTrip + pacing.pauseMillis())));
+    // By steps, since a somewhat longer tail may be enough.
+    long shortest = late ? Math.min(2 * tail, LATE_TAIL) : SHORTEST_TAIL;
+    tail = Math.clamp(wanted, shortest, LONGEST_TAIL);
+  }
+
+  /** A store applies in batches, so the pace of a single period says little about a drain's. */
+  private boolean isLate() {
     long backlog = peers.backlog();
     if (backlog == 0) {
       drainedBy = self.now() + self.timing().links().drain();
     }
+    if (backlog == 0 || log.awaitsLayers() || applier.hasUnappliedMount()) {
+      drainBeganAt = self.now();
+      changesBeforeDrain = measuredChanges;
+    }
+    long millis = self.now() - drainBeganAt;
     // A backlog that has yet to arrive is not held up by the tail.
-    boolean late =
-        backlog > perMilli * (drainedBy - self.now())
-            && peers.all().stream().anyMatch(peer -> peer.inbound().hasWaiting());
-    // With one round trip, a tail that waits only for its witness would never grow.
-    long roundTrip = Math.max(witnessRoundTripMillis(), pacing.offSiteMillis());
-    long wanted = (long) (perMilli * (TAIL_MILLIS + 2 * (roundTrip + pacing.pauseMillis())));
-    // By steps, as every drain looks late until it has gathered speed.
-    long shortest = late ? Math.min(2 * tail, LATE_TAIL) : SHORTEST_TAIL;
-    tail = Math.clamp(wanted, shortest, LONGEST_TAIL);
+    return millis >= PACE_MILLIS
+        && (double) backlog * millis
+            > (double) (measuredChanges - changesBeforeDrain) * (drainedBy - self.now())
+        && peers.all().stream().anyMatch(peer -> peer.inbound().hasWaiting());
   }
 
   private long witnessRoundTripMillis() {

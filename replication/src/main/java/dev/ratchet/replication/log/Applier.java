@@ -58,6 +58,7 @@ public final class Applier {
   private boolean bulk;
   private long blocksWeight;
   private long appliedUsn;
+  private long appliedOneByOne;
   private long dispatchedUsn;
   private long witnessedUsn;
   private long allowedUsn;
@@ -111,6 +112,10 @@ public final class Applier {
   /** Whether the store is in the middle of a long replay. */
   public boolean isInBulk() {
     return bulk || !blocks.isEmpty();
+  }
+
+  public boolean hasUnappliedMount() {
+    return !mounts.isEmpty();
   }
 
   /** How many changes up to a USN have yet to go through the live path. */
@@ -242,6 +247,7 @@ public final class Applier {
   }
 
   public void applied(long usn) {
+    appliedOneByOne += Math.max(0, liveChangesUpTo(usn));
     appliedUsn = Math.max(appliedUsn, usn);
     while (!outstanding.isEmpty() && outstanding.element() <= usn) {
       outstanding.remove();
@@ -317,6 +323,11 @@ public final class Applier {
 
   public long appliedUsn() {
     return appliedUsn;
+  }
+
+  /** How many changes this run has applied, without those that it has mounted. */
+  public long appliedOneByOne() {
+    return appliedOneByOne;
   }
 
   public long witnessedUsn() {

@@ -135,6 +135,16 @@ final class BusyCluster {
     loadUntil(() -> false, duration);
   }
 
+  /** Those servers make so many changes at 10,000 a second, and get a second to save them. */
+  void write(List<Machine> servers, int changes) {
+    for (int i = 0; i < changes; i++) {
+      Machine server = servers.get(i % servers.size());
+      cluster.send(server, new SimSession(), SimEdit.Kind.MODIFY, PAYLOAD_BYTES);
+      cluster.run(i % 100 == 0 ? 10 * MILLISECOND : 0);
+    }
+    cluster.run(SECOND);
+  }
+
   /** Returns false if the time ran out. */
   boolean loadUntil(BooleanSupplier done, long limit) {
     long end = cluster.now() + limit;

@@ -30,6 +30,7 @@ public final class Machine {
   long dials;
   long microsPerApplied;
   long readyingDelay;
+  long fileMicrosAKilobyte;
   long storeHangsUntil;
   int failingFetches;
   long extraSyncMicros;
@@ -382,6 +383,7 @@ public final class Machine {
   public void cure() {
     hangs.clear();
     microsPerStoredFile = 0;
+    fileMicrosAKilobyte = 0;
     processorPercent = 100;
     lossPercent = 0;
   }
@@ -399,6 +401,11 @@ public final class Machine {
   /** Its store takes so much longer to ready the layers that it has fetched. */
   public void setReadyingDelay(long micros) {
     readyingDelay = micros;
+  }
+
+  /** Files reach it so slowly, as if its host took its time. It cannot tell whose fault that is. */
+  public void slowIncomingFiles(long microsAKilobyte) {
+    fileMicrosAKilobyte = microsAKilobyte;
   }
 
   /** So many of its next fetches of layers find a file damaged. */

@@ -272,7 +272,7 @@ public final class Wires {
         Math.max(fileMicrosAKilobyte, from.site().equals(to.site()) ? 0 : wanMicrosAKilobyte);
     return (first ? 2 * delay(from, to) : 0)
         + world.vary(world.conditions.lanDelay())
-        + microsAKilobyte * bytes / 1000
+        + Math.max(microsAKilobyte, to.fileMicrosAKilobyte) * bytes / 1000
         // Each loss among packets of a kilobyte costs a small part of a resend's wait.
         + bytes / 1000 * Math.max(from.lossPercent, to.lossPercent) / 100 * FIRST_RESEND / 10;
   }

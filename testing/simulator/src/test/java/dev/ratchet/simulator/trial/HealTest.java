@@ -3,6 +3,8 @@ package dev.ratchet.simulator.trial;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.port.Timing;
+import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.simulator.check.ReplicasConverge;
 import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.Machine;
@@ -48,6 +50,32 @@ class HealTest {
 
     cluster.heal();
     assertHeals(hospital, 10 * SECOND, 250);
+  }
+
+  /** All at once they would take 1.4 s. */
+  @Test
+  void theChangesAfterAMountComeInNoFasterThanTheyAreApplied() {
+    Tuning tuning =
+        new Tuning(
+            3_600_000, 20_000, 2048, 999_000, 8000, 8000, 2, 64 << 20, 600_000, 60_000, 3_600_000,
+            Timing.DEFAULT);
+    BusyCluster hospital = new BusyCluster(new BusyCluster.Shape(4, 2, 2, 40, 100, 16, 1), 0, tuning);
+    Cluster cluster = hospital.cluster;
+    List<Machine> far = hospital.site("site1");
+    cluster.isolate(far);
+    cluster.run(15 * SECOND);
+    hospital.write(hospital.site("site0"), 9000);
+    far.forEach(machine -> machine.setApplyRate(5000));
+    far.forEach(machine -> machine.setReadyingDelay(4 * SECOND));
+    cluster.heal();
+    cluster.run(2 * SECOND);
+    hospital.write(hospital.site("site0"), 7000);
+
+    Meter meter = new Meter(cluster.world);
+    assertThat(hospital.loadUntil(() -> far.getFirst().entries().cardinality() > 16_500, 9 * SECOND))
+        .isTrue();
+    meter.stop();
+    assertThat(meter.saveMillis(1)).isLessThan(600);
   }
 
   /** Writes wait while their sites' backlogs cross. None fails, and later ones are quick. */

@@ -14,8 +14,6 @@ import dev.ratchet.simulator.check.ReplicasConverge;
 import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Machine;
-import dev.ratchet.simulator.world.SimEdit;
-import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,6 +86,27 @@ class TopUpTest {
     cluster.settle();
   }
 
+  /** The WAN takes 10 s over the files, and the chain's second server four times as long. */
+  @Test
+  void aSlowServerHoldsUpNobodyBehindItInTheChain() {
+    cluster.isolate(far);
+    cluster.run(15 * SECOND);
+    busy.write(near, BACKLOG);
+    far.forEach(machine -> machine.slowIncomingFiles(100));
+    List<Machine> chain = new ArrayList<>();
+    cluster.world.wires.tap((_, to, message, _) -> {
+      if (message instanceof LayerReply && chain.size() < 2 && chain.add(to)) {
+        to.slowIncomingFiles(chain.size() == 1 ? 6000 : 24_000);
+      }
+    });
+    cluster.heal();
+    assertThat(cluster.runUntil(() -> chain.size() == 2, 3 * SECOND)).isTrue();
+
+    List<Machine> rest = far.stream().filter(machine -> !machine.equals(chain.get(1))).toList();
+    assertThat(cluster.runUntil(() -> showBacklog(rest), 15 * SECOND)).isTrue();
+    cluster.settle();
+  }
+
   /** The victim is struck as it asks for the further layers, or offers them. */
   @ParameterizedTest
   @CsvSource({
@@ -133,7 +152,7 @@ class TopUpTest {
   void layersThatDoNotFollowTheFirstAreNotAdded() {
     cluster.isolate(far);
     cluster.run(15 * SECOND);
-    write(far, 500);
+    busy.write(far, 500);
     Machine reverted = near.getLast();
     beginRejoin(reverted);
     near.subList(0, 3).forEach(machine -> machine.setReadyingDelay(30 * SECOND));
@@ -156,24 +175,16 @@ class TopUpTest {
   private void beginHeal() {
     cluster.isolate(far);
     cluster.run(15 * SECOND);
-    write(near, BACKLOG);
+    busy.write(near, BACKLOG);
     far.forEach(machine -> machine.setReadyingDelay(READYING_SECONDS * SECOND));
     cluster.heal();
   }
 
   private void beginRejoin(Machine machine) {
     DiskImage weekly = machine.snapshotDisk();
-    write(near, BACKLOG);
+    busy.write(near, BACKLOG);
     machine.setReadyingDelay(READYING_SECONDS * SECOND);
     cluster.revert(machine, weekly);
-  }
-
-  private void write(List<Machine> servers, int changes) {
-    for (int i = 0; i < changes; i++) {
-      cluster.send(servers.get(i % servers.size()), new SimSession(), SimEdit.Kind.MODIFY, 150);
-      cluster.run(i % 100 == 0 ? 10 * MILLISECOND : 0);
-    }
-    cluster.run(SECOND);
   }
 
   private static boolean showBacklog(List<Machine> servers) {
