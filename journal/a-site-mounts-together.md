@@ -1,5 +1,7 @@
 # A site mounts together
 
+A quorum no longer waits a whole grace for the rest: see [a heal in one mount](a-heal-in-one-mount.md#the-straggler).
+
 ## The problem
 
 An answer waits until the whole site shows what it depends on, and after a mount a read may depend on anything. So from the first server's mount until a quorum's, that server answers nothing.

@@ -20,6 +20,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -56,8 +57,11 @@ final class Endpoint {
   private final EventLoopGroup loops;
   volatile BiConsumer<Channel, byte[]> followers = (channel, _) -> channel.unsafe().closeForcibly();
 
-  /** All files that this server sends or fetches share one thread, which no link waits for. */
-  private @Nullable EventLoopGroup fileLoop;
+  /**
+   * By name, a thread for the files that this server sends and one for those that it fetches. No
+   * link waits for them. On a busy machine a single thread's share of a core would limit a relay.
+   */
+  private final Map<String, EventLoopGroup> fileLoops = new HashMap<>();
 
   /** For what blocks: name lookups and the files of seed copies. */
   private final ExecutorService workers =
@@ -122,19 +126,16 @@ final class Endpoint {
 
   /** Completes once the connection is off the links' threads. */
   synchronized ChannelFuture moveToFileLoop(Connection connection) throws InterruptedException {
-    EventLoopGroup loop = fileLoop();
+    EventLoopGroup loop = fileLoop("file-send");
     connection.channel().deregister().sync();
     return loop.register(connection.channel());
   }
 
-  private synchronized EventLoopGroup fileLoop() throws InterruptedException {
+  private synchronized EventLoopGroup fileLoop(String name) throws InterruptedException {
     if (workers.isShutdown()) {
       throw new InterruptedException("the run has ended");
     }
-    if (fileLoop == null) {
-      fileLoop = newLoops(1, "file-link");
-    }
-    return fileLoop;
+    return fileLoops.computeIfAbsent(name, _ -> newLoops(1, name));
   }
 
   private static EventLoopGroup newLoops(int threads, String name) {
@@ -156,8 +157,8 @@ final class Endpoint {
   void close() {
     workers.shutdownNow();
     synchronized (this) {
-      if (fileLoop != null) {
-        fileLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+      for (EventLoopGroup loop : fileLoops.values()) {
+        loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
       }
     }
     loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
@@ -210,7 +211,7 @@ final class Endpoint {
     InetSocketAddress target;
     EventLoopGroup group;
     try {
-      group = dial.greeting().purpose().carriesFiles() ? fileLoop() : loops;
+      group = dial.greeting().purpose().carriesFiles() ? fileLoop("file-receive") : loops;
       target = Addresses.resolve(dial.address());
       if (target.isUnresolved()) {
         throw new IllegalArgumentException("no host is named " + target.getHostString());

@@ -58,7 +58,8 @@ final class ChainPlace {
   /** Whether those that were behind it have yet to find their places. */
   boolean letsOthersPass() {
     return gaveWayAt != NEVER
-        && !self.reached(gaveWayAt + (site.isAnySeeking() ? LONGEST_WAIT_MILLIS : LEAST_WAIT_MILLIS));
+        && !self.reached(
+            gaveWayAt + (site.isAnySeeking() ? LONGEST_WAIT_MILLIS : LEAST_WAIT_MILLIS));
   }
 
   /** The heal is over. */

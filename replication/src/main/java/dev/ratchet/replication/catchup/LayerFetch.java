@@ -367,7 +367,8 @@ final class LayerFetch {
           && self.isServing()
           && place.isTooSlow()
           && !supply.borrower().isEmpty()) {
-        self.note(Notice.CATCHING_UP, "this server copies too slowly, so it lets the others go first");
+        self.note(
+            Notice.CATCHING_UP, "this server copies too slowly, so it lets the others go first");
         place.giveWay();
         end();
       } else if (taken != null && isSlowerThanReplay(taken)) {

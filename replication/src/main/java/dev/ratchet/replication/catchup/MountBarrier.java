@@ -40,8 +40,16 @@ final class MountBarrier {
   private int mostReady;
   private long movedAt;
 
-  /** Begins as this server is ready. Its last fetch began later than the heal if it changed source. */
-  MountBarrier(LocalRun self, Peers peers, SiteFetches site, MemberLists members, long healBeganAt, long beganAt) {
+  /**
+   * Begins as this server is ready. Its last fetch began later than the heal if it changed source.
+   */
+  MountBarrier(
+      LocalRun self,
+      Peers peers,
+      SiteFetches site,
+      MemberLists members,
+      long healBeganAt,
+      long beganAt) {
     this.self = self;
     this.peers = peers;
     this.site = site;

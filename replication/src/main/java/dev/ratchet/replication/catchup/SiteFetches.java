@@ -65,7 +65,9 @@ final class SiteFetches {
 
   /** Whatever that peer is fetching need not be asked for again, if it answered for that. */
   void decline(Peer peer) {
-    if (peer.equals(steady) && heard.get(peer) instanceof Fetching news && news.end() instanceof Position end) {
+    if (peer.equals(steady)
+        && heard.get(peer) instanceof Fetching news
+        && news.end() instanceof Position end) {
       declined.add(end);
     }
   }

@@ -8,6 +8,7 @@ import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Layers;
+import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.HighestUsns;
 import dev.ratchet.replication.record.LayerOffer;
 import dev.ratchet.replication.record.Mount;
@@ -200,6 +201,13 @@ final class TopUp {
       failed(ticket);
       return;
     }
+    self.note(
+        Notice.CATCHING_UP,
+        "also fetching the changes made meanwhile from "
+            + peer.address()
+            + ": "
+            + (offer.bytes() >> 10)
+            + " kB");
     further = offer;
     movedAt = peers.clock().awake();
     supply.outdate(whole.end());

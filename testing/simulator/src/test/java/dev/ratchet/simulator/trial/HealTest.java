@@ -57,9 +57,20 @@ class HealTest {
   void theChangesAfterAMountComeInNoFasterThanTheyAreApplied() {
     Tuning tuning =
         new Tuning(
-            3_600_000, 20_000, 2048, 999_000, 8000, 8000, 2, 64 << 20, 600_000, 60_000, 3_600_000,
+            3_600_000,
+            20_000,
+            2048,
+            999_000,
+            8000,
+            8000,
+            2,
+            64 << 20,
+            600_000,
+            60_000,
+            3_600_000,
             Timing.DEFAULT);
-    BusyCluster hospital = new BusyCluster(new BusyCluster.Shape(4, 2, 2, 40, 100, 16, 1), 0, tuning);
+    BusyCluster hospital =
+        new BusyCluster(new BusyCluster.Shape(4, 2, 2, 40, 100, 16, 1), 0, tuning);
     Cluster cluster = hospital.cluster;
     List<Machine> far = hospital.site("site1");
     cluster.isolate(far);
@@ -72,7 +83,8 @@ class HealTest {
     hospital.write(hospital.site("site0"), 7000);
 
     Meter meter = new Meter(cluster.world);
-    assertThat(hospital.loadUntil(() -> far.getFirst().entries().cardinality() > 16_500, 9 * SECOND))
+    assertThat(
+            hospital.loadUntil(() -> far.getFirst().entries().cardinality() > 16_500, 9 * SECOND))
         .isTrue();
     meter.stop();
     assertThat(meter.saveMillis(1)).isLessThan(600);
