@@ -23,10 +23,10 @@ ANN = user("ann")
 @case
 def main() -> tuple[bool, str]:
     with small_lab(2, [person("ann")]) as lab, ThreadPoolExecutor() as pool:
-        relay = Relay(PORT + 5000, ("127.0.0.1", lab.port("s0")))
+        relay = Relay(PORT + 5000, lab.port("s0"))
         desk = lab.admin()
         job = signed_in(f"ldap://127.0.0.1:{PORT + 5000}", ADMIN, lab.password())
-        relay.upward = 4 if FAULT else 0
+        relay.delay = 4 if FAULT else 0
         sent = pool.submit(job.do, replace(ANN, title="older"))
         time.sleep(3)
         desk.must(replace(ANN, title="newer"))
