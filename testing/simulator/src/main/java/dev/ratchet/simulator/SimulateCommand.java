@@ -5,6 +5,7 @@ import dev.ratchet.simulator.explore.Simulation.Report;
 import dev.ratchet.simulator.explore.Tally;
 import dev.ratchet.simulator.order.OrderCommand;
 import dev.ratchet.simulator.trial.AgeCommand;
+import dev.ratchet.simulator.trial.RoundCommand;
 import dev.ratchet.simulator.trial.ScaleCommand;
 import dev.ratchet.simulator.world.Violation;
 import java.io.PrintWriter;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Spec;
 /** {@code ./ratchet simulate}, which only a checkout has. */
 @Command(
     name = "./ratchet simulate",
-    subcommands = {OrderCommand.class, ScaleCommand.class, AgeCommand.class},
+    subcommands = {OrderCommand.class, ScaleCommand.class, RoundCommand.class, AgeCommand.class},
     description = "Run the replication code through seeded random faults, checking each promise.")
 @SuppressWarnings("NullAway.Init")
 public final class SimulateCommand implements Callable<Integer> {

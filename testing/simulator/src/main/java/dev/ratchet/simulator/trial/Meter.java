@@ -184,7 +184,7 @@ public final class Meter implements Wires.Tap, Observer {
     return millis(spreads.values().stream().map(time::applyAsLong).toList(), quantile);
   }
 
-  private static double millis(List<Long> micros, double quantile) {
+  static double millis(List<Long> micros, double quantile) {
     long rank = Math.max(0, (long) Math.ceil(quantile * micros.size()) - 1);
     return micros.stream().sorted().skip(rank).findFirst().orElse(0L) / 1000.0;
   }

@@ -12,7 +12,9 @@ import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** A site whose servers all take reads and writes, and whose hosts may stall them at random. */
 final class ReadSite implements Observer {
   private static final int READS_A_SERVER = 200;
-  private static final long MEAN_STALL = 7 * MILLISECOND;
+  static final long MEAN_STALL = 7 * MILLISECOND;
 
   private record Wait(Machine at, long micros) {}
 
@@ -30,20 +32,25 @@ final class ReadSite implements Observer {
   final List<Machine> servers;
 
   private final SplittableRandom random;
+  private final Map<Machine, Integer> stalls = new HashMap<>();
   private final List<Wait> reads = new ArrayList<>();
   private final List<Wait> writes = new ArrayList<>();
 
   /** Each site takes the shape's writes. Only the first takes reads. */
   ReadSite(BusyCluster.Shape shape, long lanDelay) {
-    BusyCluster busy = new BusyCluster(shape, 0, Tuning.DEFAULT, lanDelay);
-    cluster = busy.cluster;
-    servers = busy.byAge().stream().filter(it -> it.site().equals("site0")).toList();
-    random = new SplittableRandom(shape.seed());
-    cluster.world.watch(this);
-    servers.forEach(server -> offer(server, null, READS_A_SERVER));
+    this(new BusyCluster(shape, 0, Tuning.DEFAULT, lanDelay), shape.seed());
     for (Machine server : cluster.living()) {
       offer(server, SimEdit.Kind.MODIFY, (double) shape.writesPerSecond() / servers.size());
     }
+  }
+
+  /** The first site's servers take reads, and none takes writes yet. */
+  ReadSite(BusyCluster busy, long seed) {
+    cluster = busy.cluster;
+    servers = busy.byAge().stream().filter(it -> it.site().equals("site0")).toList();
+    random = new SplittableRandom(seed);
+    cluster.world.watch(this);
+    servers.forEach(server -> offer(server, null, READS_A_SERVER));
   }
 
   void offer(Machine server, SimEdit.@Nullable Kind kind, double perSecond) {
@@ -59,15 +66,23 @@ final class ReadSite implements Observer {
 
   /** From now on its host takes that share of its time, in which it is sent no requests. */
   void steal(Machine server, double share) {
+    steal(server, share, MEAN_STALL);
+  }
+
+  /** Several such series may overlap. */
+  void steal(Machine server, double share, long meanMicros) {
     cluster.world.scheduler.after(
-        (long) (random.nextExponential() * MEAN_STALL * (1 - share) / share),
+        (long) (random.nextExponential() * meanMicros * (1 - share) / share),
         () -> {
+          stalls.merge(server, 1, Integer::sum);
           server.pause();
           cluster.world.scheduler.after(
-              (long) (random.nextExponential() * MEAN_STALL),
+              (long) (random.nextExponential() * meanMicros),
               () -> {
-                server.resume();
-                steal(server, share);
+                if (stalls.merge(server, -1, Integer::sum) == 0) {
+                  server.resume();
+                }
+                steal(server, share, meanMicros);
               });
         });
   }
@@ -109,12 +124,10 @@ final class ReadSite implements Observer {
   }
 
   private double millis(List<Wait> waits, Predicate<Machine> at, double quantile) {
-    long[] micros =
+    return Meter.millis(
         waits.stream()
             .filter(it -> servers.contains(it.at) && at.test(it.at))
-            .mapToLong(Wait::micros)
-            .sorted()
-            .toArray();
-    return (double) micros[(int) Math.ceil(quantile * micros.length) - 1] / MILLISECOND;
+            .map(Wait::micros)
+            .toList(), quantile);
   }
 }
