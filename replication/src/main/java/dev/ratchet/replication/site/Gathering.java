@@ -34,7 +34,10 @@ final class Gathering {
    * If all gatherers are swamped, the load is at fault. It would swamp them again, or the next
    * ones, as soon as reports came freely.
    */
-  private static final long OVERLOAD_MILLIS = 10_000;
+  private static final long OVERLOAD_MILLIS = 2000;
+
+  /** Only a second overload within this time shows that the first was no passing stall. */
+  private static final long RELAPSE_MILLIS = 10_000;
 
   private final LocalRun self;
   private final Peers peers;
@@ -51,7 +54,8 @@ final class Gathering {
   private List<RunId> panel = Panel.NONE;
   private @Nullable Gatherer gatherer;
   private int term;
-  private long overloadedUntil = Long.MIN_VALUE;
+  private long overloadedUntil = Long.MIN_VALUE / 2;
+  private boolean relapsed;
 
   Gathering(
       LocalRun self,
@@ -120,8 +124,9 @@ final class Gathering {
     List<Mate> best = small ? forSmallSite(ranked) : forLargeSite(ranked);
     followedSince.keySet().retainAll(best);
     best.forEach(mate -> followedSince.putIfAbsent(mate, now));
-    overloadedUntil =
-        best.stream().allMatch(Mate::isSwamped) ? self.now() + OVERLOAD_MILLIS : overloadedUntil;
+    if (best.stream().allMatch(Mate::isSwamped)) {
+      noteOverload();
+    }
     boolean gathers =
         lists.settled() != null
             && (followedSince.containsKey(me)
@@ -132,6 +137,12 @@ final class Gathering {
     }
     tell(me);
     mates.linked().forEach(this::tell);
+  }
+
+  private void noteOverload() {
+    long sinceLast = self.now() - overloadedUntil;
+    relapsed = sinceLast < 0 ? relapsed : sinceLast < RELAPSE_MILLIS;
+    overloadedUntil = self.now() + (relapsed ? RELAPSE_MILLIS : OVERLOAD_MILLIS);
   }
 
   private List<Mate> rank(boolean small) {

@@ -128,6 +128,7 @@ final class ReadSite implements Observer {
         waits.stream()
             .filter(it -> servers.contains(it.at) && at.test(it.at))
             .map(Wait::micros)
-            .toList(), quantile);
+            .toList(),
+        quantile);
   }
 }

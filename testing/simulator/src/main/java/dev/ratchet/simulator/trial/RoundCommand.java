@@ -107,7 +107,8 @@ public final class RoundCommand implements Runnable {
   private void print(String what, DoubleUnaryOperator millisAt) {
     spec.commandLine()
         .getOut()
-        .printf("%-40s %5.1f %6.1f%n", what, millisAt.applyAsDouble(0.5), millisAt.applyAsDouble(0.99));
+        .printf(
+            "%-40s %5.1f %6.1f%n", what, millisAt.applyAsDouble(0.5), millisAt.applyAsDouble(0.99));
     spec.commandLine().getOut().flush();
   }
 }

@@ -33,6 +33,20 @@ class ReadSiteTest {
     assertThat(site.readMillis(_ -> true, 0.99)).isZero();
   }
 
+  @Test
+  void writesAreQuickAgainSoonAfterTheWholeSiteHasStalled() {
+    ReadSite site = site(MILLISECOND / 10);
+    site.cluster.run(SECOND);
+    double usual = site.writeMillis(_ -> true, 0.9);
+    site.servers.forEach(Machine::pause);
+    site.cluster.run(SECOND);
+    site.servers.forEach(Machine::resume);
+    site.cluster.run(4 * SECOND);
+    site.beginTiming();
+    site.cluster.run(SECOND);
+    assertThat(site.writeMillis(_ -> true, 0.9)).isLessThan(1.5 * usual);
+  }
+
   /** Its turns begin on time, so only its site can tell. */
   @Test
   void aServerThatItsSiteKeepsNamingLateSaysThatItIsSlow() {
