@@ -60,6 +60,11 @@ public final class ClusterClock {
 
   private long leaps;
 
+  /** The time that the last leap has shown to be past, and until when that is passed on. */
+  private long leaptToMillis;
+
+  private long leaptUntil;
+
   /** Zero while the time comes from the site's clocks alone. */
   private long serial;
 
@@ -167,6 +172,15 @@ public final class ClusterClock {
   }
 
   /**
+   * The same for a confirmation that is passed on. It may have shown that this server's time is
+   * behind, and then the mates' may be too.
+   */
+  public long relayedMillis(long uptimeMillis) {
+    boolean leapt = uptimeMillis - slewedMillis < leaptUntil;
+    return Math.max(leastMillis(uptimeMillis), leapt ? leaptToMillis : 0);
+  }
+
+  /**
    * Takes a time that a peer has passed by now. Returns whether that has leapt ahead of both this
    * server's time and the peer's last answer, as after a pause that no clock here shows. A steady
    * difference is no leap, or it could spoil every write of a long cut.
@@ -183,6 +197,11 @@ public final class ClusterClock {
       return false;
     }
     leaps++;
+    // One that comes back from a mate is not passed on for longer.
+    if (leastMillis > leaptToMillis || (leastMillis < leaptToMillis && now >= leaptUntil)) {
+      leaptToMillis = leastMillis;
+      leaptUntil = now + ASK_MILLIS;
+    }
     // They were measured against an uptime that has lost time since.
     clocks.clear();
     equalSerials.clear();

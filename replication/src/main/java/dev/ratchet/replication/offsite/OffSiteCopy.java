@@ -1,5 +1,6 @@
 package dev.ratchet.replication.offsite;
 
+import dev.ratchet.replication.identity.ClusterClock;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
@@ -129,6 +130,9 @@ final class OffSiteCopy {
 
   void received(Peer peer, Relayed relayed) {
     if (peer.isLocal()) {
+      // Safety rule: confirm-with-time.
+      ClusterClock clock = self.clock();
+      clock.notesLeap(peer.address(), relayed.timeMillis(), self.now() - clock.slewedMillis());
       offer(peer, Math.min(relayed.receiversUsn(), log.lastUsn()), relayed.anchor());
       neighbour(peer).anchor = relayed.anchor();
       neighbour(peer).offSiteUsn = relayed.sendersUsn();
@@ -249,7 +253,7 @@ final class OffSiteCopy {
       boolean awaited = !byTree || (peer.isInTree() && !peer.equals(uplink));
       peer.sendBy(
           awaited ? self.now() : Beat.after(self.now() + UNAWAITED_MILLIS),
-          new Relayed(theirUsn, usn(), now.anchor));
+          new Relayed(theirUsn, usn(), now.anchor, self.clock().relayedMillis(self.now())));
     }
   }
 

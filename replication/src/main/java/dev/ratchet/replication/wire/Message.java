@@ -210,8 +210,10 @@ public sealed interface Message {
    * How much of the receiver's journal, and of the sender's, is durable in another site.
    *
    * @param anchor a position that includes both, and that the other site's vector holds
+   * @param timeMillis the least that the sender knows the cluster's time to be. It needs format 6
    */
-  record Relayed(long receiversUsn, long sendersUsn, Position anchor) implements OffSiteMessage {}
+  record Relayed(long receiversUsn, long sendersUsn, Position anchor, long timeMillis)
+      implements OffSiteMessage {}
 
   /** How a server stands with the other sites. */
   enum Standing {

@@ -107,8 +107,12 @@ public final class MessageCodec {
       }
       case LayerMessage m -> LayerCodec.write(m, out);
       case LeaseMessage m -> LeaseCodec.write(m, format, out);
-      case Relayed m ->
-          m.anchor().write(out.unsignedByte(23).varLong(m.receiversUsn()).varLong(m.sendersUsn()));
+      case Relayed m -> {
+        m.anchor().write(out.unsignedByte(23).varLong(m.receiversUsn()).varLong(m.sendersUsn()));
+        if (format >= Format.SIXTH) {
+          out.signedVarLong(m.timeMillis());
+        }
+      }
       case WanNews m -> write(m, out.unsignedByte(140));
       case Gather m -> {
         m.wave().write(out.unsignedByte(142));
@@ -284,7 +288,12 @@ public final class MessageCodec {
       case 17 -> new Heads(positions(in));
       case 18 -> new Rejection(in.text());
       case 120, 121, 122, 123, 124, 125, 126, 127, 128 -> LeaseCodec.read(kind, in, format);
-      case 23 -> new Relayed(in.varLong(), in.varLong(), Position.read(in));
+      case 23 ->
+          new Relayed(
+              in.varLong(),
+              in.varLong(),
+              Position.read(in),
+              format >= Format.SIXTH ? in.signedVarLong() : 0);
       case 140 -> wanNews(in);
       case 142 -> new Gather(Position.read(in), format >= Format.SIXTH ? in.varLong() : 0);
       case 143 ->

@@ -45,6 +45,11 @@ class BrokenSilenceRulesTest extends BrokenRules {
             "ClockHistoriesTest.noWriteThatAHiddenPauseHasDatedEarlyIsAcknowledged",
             new Patch("ClockCheck", "ack.timeMillis()", "0")),
         rule(
+            "so does one that a mate passes on",
+            DatesAreRight.NAME,
+            "ClockHistoriesTest.norIsOneOfASiteThatWasPausedAsAWhole",
+            new Patch("ClusterClock", "leapt ? leaptToMillis : 0", "0")),
+        rule(
             "a site waits five seconds before it saves alone",
             SavedInTwoSites.NAME,
             "AloneHistoriesTest.aShortPauseOfTheOtherSiteWaivesNothing",

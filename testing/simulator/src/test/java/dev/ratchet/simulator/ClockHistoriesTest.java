@@ -1,5 +1,6 @@
 package dev.ratchet.simulator;
 
+import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -10,8 +11,11 @@ import dev.ratchet.simulator.check.DatesAreRight;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Scheduler;
+import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimRequest;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,6 +105,32 @@ class ClockHistoriesTest {
           }
         }
       }
+    }
+  }
+
+  @Test
+  void norIsOneOfASiteThatWasPausedAsAWhole() {
+    for (double seconds : new double[] {0.7, 4}) {
+      Story story = Story.inSites(8, 2);
+      story.cluster.world.wires.lengthenWan(40 * MILLISECOND);
+      story.seconds(1);
+      // The other site has most voters, whose clocks stay right.
+      List<Machine> site = story.cluster.site("site1");
+      site.forEach(Machine::pause);
+      story.seconds(seconds);
+      site.forEach(machine -> machine.resumeHidden(false));
+      Map<SimRequest, Machine> open = new LinkedHashMap<>();
+      int saved = 0;
+      for (int turn = 0; turn < 60; turn++) {
+        Machine server = site.get(turn % site.size());
+        open.put(story.send(Story.letter(server.address()), SimEdit.Kind.MODIFY), server);
+        story.seconds(0.01);
+        for (SimRequest write : open.keySet().stream().filter(SimRequest::succeeded).toList()) {
+          DatesAreRight.require(open.remove(write), write);
+          saved++;
+        }
+      }
+      assertThat(saved).isPositive();
     }
   }
 

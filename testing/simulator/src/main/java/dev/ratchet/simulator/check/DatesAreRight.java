@@ -13,6 +13,7 @@ import dev.ratchet.simulator.world.SimRequest;
 import dev.ratchet.simulator.world.Violation;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 
 /**
@@ -90,6 +91,11 @@ public final class DatesAreRight implements Observer {
   /** The machine has just saved the write. */
   public static void require(Machine machine, Fact write) {
     require(machine, write, machine.now(), TOLERANCE_MILLIS);
+  }
+
+  /** It has saved the write at some time since that was sent. */
+  public static void require(Machine machine, SimRequest write) {
+    require(machine, Objects.requireNonNull(write.fact()), write.sentAt(), TOLERANCE_MILLIS);
   }
 
   private static void require(Machine machine, Fact write, long sentAt, long toleranceMillis) {
