@@ -409,6 +409,17 @@ class ArchiveTest {
   }
 
   @Test
+  void aBackupThatIsDatedInTheFutureDoesNotStopTheRetention() throws IOException {
+    long normal = cluster.now;
+    cluster.now = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
+    read(0);
+    backUp();
+    cluster.now = normal;
+
+    theRetentionKeepsWhatItsOldestMomentNeeds();
+  }
+
+  @Test
   void manyChangesBringABackupWhichIsKeptWhileItIsRecent() throws IOException {
     Backups backups = new Backups(cluster, folder, recording, new Archiver.Terms(DAY, DAY));
     assertThat(backups.turn(cluster.sources(""))).isEmpty();

@@ -15,6 +15,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ArchiveCommandTest {
+  private static final String GROUPS =
+      """
+      dn: cn=staff,%1$s
+      changetype: add
+      objectClass: groupOfNames
+      member: %2$s
+      member: %3$s
+      member: cn=admin,%1$s
+
+      dn: cn=wheel,%1$s
+      changetype: add
+      objectClass: posixGroup
+      memberUid: bob
+
+      """
+          .formatted(Cluster.BASE, People.dn("ann"), People.dn("bob"));
+
   @TempDir Path scratch;
   @AutoClose Cluster cluster;
   private Process archive;
@@ -39,6 +56,11 @@ class ArchiveCommandTest {
             .redirectOutput(log.toFile())
             .start();
     Cluster.eventually(() -> assertThat(Files.readString(log)).contains("In step"));
+  }
+
+  private static String edit(String group, String how, String attribute, String value) {
+    return "dn: cn=%s,%s\nchangetype: modify\n%s: %s\n%4$s: %s\n\n"
+        .formatted(group, Cluster.BASE, how, attribute, value);
   }
 
   /** As a storage array does, which leaves the file that would show a copy as it was. */
@@ -71,14 +93,18 @@ class ArchiveCommandTest {
     Path key = scratch.resolve("key");
     Programs.ratchet("backup-key", key).ok();
     cluster.modify("s0", People.add("ann") + People.add("bob") + People.add("leaver")).ok();
+    cluster.modify("s0", GROUPS).ok();
     startTheArchive(folder, key);
+    Cluster.eventually(() ->
+        assertThat(cluster.metrics("s1"))
+            .containsPattern("ratchet_last_backup_timestamp_seconds [1-9]"));
     cluster.ratchet("archive", folder).failsWith("another archive is running");
     String noArchive = "ratchet_archive_in_step_timestamp_seconds 0";
     Cluster.eventually(() -> assertThat(cluster.metrics("s1")).doesNotContain(noArchive));
     killTheArchive();
     cluster.ratchet("archive", "--retire").ok();
     cluster.awaitMetric("s1", noArchive);
-    cluster.modify("s1", People.delete("leaver") + People.add("cat")).ok();
+    cluster.modify("s1", People.delete("leaver") + People.add("cat") + edit("staff", "add", "member", People.dn("cat"))).ok();
     Instant moment = Instant.now().plusMillis(1);
     Cluster.eventually(() -> assertThat(Instant.now()).isAfter(moment));
     cluster
@@ -87,7 +113,13 @@ class ArchiveCommandTest {
             People.delete("ann")
                 + People.replace("bob", "nsAccountLock", "true")
                 + People.replace("cat", "userPassword", "a-long-new-password")
-                + People.add("late"))
+                + People.add("late")
+                + edit("staff", "delete", "member", People.dn("bob"))
+                + edit("staff", "delete", "member", People.dn("cat"))
+                + edit("staff", "add", "member", People.dn("cat"))
+                + edit("wheel", "delete", "memberUid", "bob")
+                + edit("wheel", "add", "memberUid", "passer-by")
+                + edit("wheel", "delete", "memberUid", "passer-by"))
         .ok();
     startTheArchive(folder, key);
     killTheArchive();
@@ -147,8 +179,10 @@ class ArchiveCommandTest {
         .contains(
             People.dn("ann") + "  deleted",
             People.dn("bob") + "  disabled",
-            People.dn("cat") + "  password reset")
-        .doesNotContain("leaver");
+            People.dn("cat") + "  password reset",
+            "cn=staff," + Cluster.BASE + "  member removed: " + People.dn("bob"),
+            "cn=wheel," + Cluster.BASE + "  memberUid removed: bob")
+        .doesNotContain("leaver", "passer-by", "removed: " + People.dn("cat"));
     assertThat(cluster.lab().directory().resolve("s0/data/history")).isNotEmptyDirectory();
     cluster.lab("start", "s0", "s1").ok();
     cluster.awaitServing("s0", "s1");

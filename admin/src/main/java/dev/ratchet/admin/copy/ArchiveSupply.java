@@ -1,5 +1,6 @@
 package dev.ratchet.admin.copy;
 
+import dev.ratchet.admin.status.SafeguardMarks;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.http.AdminRequest;
 import dev.ratchet.admin.http.HttpRefusal;
@@ -63,6 +64,7 @@ public final class ArchiveSupply {
     Journaled now =
         ask(replica -> {
           ArchiveMarks.report(replica, question, !request.ticket().isEmpty());
+          new SafeguardMarks(replicas).noteBackup(replica, question.backupMillis());
           Ledger ledger = replica.ledger();
           return new Journaled(
               ledger.lastUsn(),

@@ -1,5 +1,6 @@
 package dev.ratchet.admin.status;
 
+import dev.ratchet.replication.Replica;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Safeguards;
 import dev.ratchet.server.SecretHolders;
@@ -19,9 +20,14 @@ public record SafeguardMarks(Replicas replicas) {
   public Note noteBackup() {
     replicas.requirePastGate();
     return replicas.ask(replica -> {
-      replica.operator().mark(backup(), replica.timeMillis());
+      noteBackup(replica, replica.timeMillis());
       return new Note("Noted.");
     });
+  }
+
+  /** On the replica's thread. */
+  public void noteBackup(Replica replica, long millis) {
+    replica.operator().mark(backup(), millis);
   }
 
   /** A fork keeps the marks, but not the backups. */

@@ -101,10 +101,12 @@ public final class ArchiveFolder implements Closeable {
   }
 
   /** Deletes what no restore to that time or a later one needs. */
-  public void dropBefore(long millis) throws IOException {
+  public void dropBefore(long millis, long nowMillis) throws IOException {
     Listing listing = list();
     long kept =
         listing.bases().stream()
+            // One with a wrong date is as old as those around it.
+            .filter(base -> base.millis() <= nowMillis)
             .takeWhile(base -> base.millis() <= millis)
             .mapToLong(Base::start)
             .max()

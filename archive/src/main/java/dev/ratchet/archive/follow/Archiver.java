@@ -162,11 +162,13 @@ public final class Archiver {
       }
       Start start = Objects.requireNonNull(recording.started()).start();
       long reached = recording.isRestorable() ? recording.inStepMillis() : 0;
+      long backedUp =
+          recording.base() instanceof Base last && last.millis() <= reached ? last.millis() : 0;
       sources =
           ask(
                   urls(),
                   new Standing.Question(
-                      List.of(), false, start.timeline(), reached, start.gapMillis()))
+                      List.of(), false, start.timeline(), reached, start.gapMillis(), backedUp))
               .servers();
       reportedLine = reached > 0 ? recording.line() : -1;
       trouble = "";

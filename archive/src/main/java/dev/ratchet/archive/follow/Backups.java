@@ -72,8 +72,10 @@ public final class Backups {
         return Optional.empty();
       }
       // One wrong clock must not empty the folder.
+      long hostMillis = System.currentTimeMillis();
       recording.dropBefore(
-          Math.min(taken.millis(), System.currentTimeMillis()) - terms.keep().toMillis());
+          Math.min(taken.millis(), hostMillis) - terms.keep().toMillis(),
+          Math.max(taken.millis(), hostMillis));
       thinOut();
       return Optional.of(taken);
     }

@@ -254,8 +254,8 @@ public final class Recording {
   }
 
   /** Deletes what no restore to that time or a later one needs. */
-  public synchronized void dropBefore(long oldestMillis) throws IOException {
-    folder.dropBefore(oldestMillis);
+  public synchronized void dropBefore(long oldestMillis, long nowMillis) throws IOException {
+    folder.dropBefore(oldestMillis, nowMillis);
   }
 
   public synchronized boolean holds(List<Position> lastChanges) {

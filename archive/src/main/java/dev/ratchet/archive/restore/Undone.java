@@ -34,11 +34,12 @@ public final class Undone {
           "accountexpires",
           ControlFlags.KEY);
 
-  private record Deed(long entry, long millis, String what) {}
+  record Deed(long entry, long millis, String what) {}
 
   /** The last of each kind for an entry. */
   private final Map<Long, Map<String, Deed>> deeds = new HashMap<>();
 
+  private final Leavers leavers = new Leavers();
   private final PlainOp scratch = new PlainOp();
 
   void add(Change change) {
@@ -64,18 +65,23 @@ public final class Undone {
         case Edit.Restate it -> written(op, change, it.attribute(), it.values());
         case Edit.Value it when it.present() ->
             written(op, change, it.attribute(), List.of(it.value()));
+        case Edit.Member _, Edit.MemberName _ when !isOfServer(change) ->
+            leavers.add(op.id(), change.stamp().timeMillis(), edit);
         default -> {}
       }
     }
   }
 
+  /** A server's own writes are upkeep, lockouts that end by themselves, and stronger hashes. */
+  private boolean isOfServer(Change change) {
+    return Payload.provenance(change.payload(), scratch) instanceof Provenance known
+        && known.author().isServer();
+  }
+
   private void written(Op op, Change change, String attribute, List<byte[]> values) {
     String key = attribute.toLowerCase(Locale.ROOT);
     boolean isPassword = key.equals(Types.USER_PASSWORD.key());
-    // A server's own writes are lockouts that end by themselves, and stronger hashes.
-    if ((!isPassword && !BARS.contains(key))
-        || (Payload.provenance(change.payload(), scratch) instanceof Provenance known
-            && known.author().isServer())) {
+    if ((!isPassword && !BARS.contains(key)) || isOfServer(change)) {
       return;
     }
     long millis = change.stamp().timeMillis();
@@ -112,9 +118,9 @@ public final class Undone {
 
   /** One line for each that concerns an entry of the restored directory, the oldest first. */
   public List<String> lines(Directory restored) {
-    return deeds.values().stream()
-        .flatMap(each -> each.values().stream())
-        .sorted(Comparator.comparingLong(Deed::millis).thenComparingLong(Deed::entry))
+    return Stream.concat(
+            deeds.values().stream().flatMap(each -> each.values().stream()), leavers.in(restored))
+        .sorted(Comparator.comparingLong(Deed::millis).thenComparingLong(Deed::entry).thenComparing(Deed::what))
         .flatMap(deed ->
             Stream.ofNullable(restored.get(deed.entry))
                 .map(entry ->

@@ -29,25 +29,27 @@ public record Standing(
    *
    * @param inStepMillis the archive of that timeline can restore every write up to then, or 0
    * @param gapMillis when its last gap ended, or 0
+   * @param backupMillis the time of its last backup, once it has every site's writes up to then, or 0
    */
   public record Question(
       List<Position> heads,
       boolean wantsHeads,
       Timeline timeline,
       long inStepMillis,
-      long gapMillis) {
+      long gapMillis,
+      long backupMillis) {
     public static Question about(List<Position> heads, boolean wantsHeads) {
-      return new Question(heads, wantsHeads, new Timeline(0, 0), 0, 0);
+      return new Question(heads, wantsHeads, new Timeline(0, 0), 0, 0, 0);
     }
 
     public static Question read(ByteReader in) {
       return new Question(
-          in.list(Position::read), in.flag(), Timeline.read(in), in.varLong(), in.varLong());
+          in.list(Position::read), in.flag(), Timeline.read(in), in.varLong(), in.varLong(), in.varLong());
     }
 
     public void write(ByteWriter out) {
       timeline.write(out.list(heads, Position::write).flag(wantsHeads));
-      out.varLong(inStepMillis).varLong(gapMillis);
+      out.varLong(inStepMillis).varLong(gapMillis).varLong(backupMillis);
     }
   }
 

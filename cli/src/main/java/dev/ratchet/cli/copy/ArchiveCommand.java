@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -43,12 +42,7 @@ public final class ArchiveCommand implements Callable<Integer> {
       description = "A new folder, or an archive to go on with.")
   @Nullable Path folder;
 
-  @Option(
-      names = "--to",
-      paramLabel = "FILE",
-      description =
-          "Encrypt it to this public key, from backup-key or GnuPG. It may be given several times.")
-  List<Path> publicKeys = List.of();
+  @Mixin Recipients recipients = new Recipients();
 
   @Option(
       names = "--keep",
@@ -78,8 +72,7 @@ public final class ArchiveCommand implements Callable<Integer> {
     }
     var terms =
         new Archiver.Terms(duration("--backup-every", backupEvery), duration("--keep", keep));
-    Encryption encryption =
-        publicKeys.isEmpty() ? null : plain -> OpenPgp.encrypted(plain, publicKeys);
+    Encryption encryption = recipients.encryption();
     if (encryption == null) {
       System.err.println("The archive is not encrypted; see --to.");
     } else {

@@ -45,12 +45,7 @@ public final class BackupCommand implements Callable<Integer> {
           "The new backup, a directory for one that is named by its time, or - for standard output.")
   Path target = Path.of("");
 
-  @Option(
-      names = "--to",
-      paramLabel = "FILE",
-      description =
-          "Encrypt it to this public key, from backup-key or GnuPG. It may be given several times.")
-  List<Path> publicKeys = List.of();
+  @Mixin Recipients recipients = new Recipients();
 
   @Option(
       names = "--keep",
@@ -68,8 +63,8 @@ public final class BackupCommand implements Callable<Integer> {
     }
     OneServer.Session session = server.connectToMostVoters();
     Encryption.Content plain = out -> download(session, out);
-    Encryption.Content content =
-        publicKeys.isEmpty() ? plain : OpenPgp.encrypted(plain, publicKeys);
+    Encryption encryption = recipients.encryption();
+    Encryption.Content content = encryption == null ? plain : encryption.encrypted(plain);
     if (target.toString().equals("-")) {
       content.writeTo(
           new FileOutputStream(FileDescriptor.out)); // System.out would hide a full disk.
@@ -88,7 +83,7 @@ public final class BackupCommand implements Callable<Integer> {
           session.server().name(),
           file,
           Wording.number(Files.size(file)),
-          publicKeys.isEmpty() ? " It is not encrypted; see --to." : "");
+          encryption == null ? " It is not encrypted; see --to." : "");
       if (keep != null && lackingSites.isEmpty()) {
         deleteOlder(file, keep);
       }
