@@ -18,6 +18,12 @@ ratchet_upgrade: false
 # Java and a time service. Leave out what you supply in another way.
 ratchet_system_packages: [openjdk-25-jre-headless, chrony]
 
+# An empty device, such as /dev/vdb, for an encrypted volume. Give it before the host's first run. See docs/encrypted-volume.md.
+ratchet_volume: ""
+# Where its key comes from, as one pin of Clevis: {tang: {url: "http://tang1", thp: THUMBPRINT}}, or {tpm2: {}}.
+ratchet_volume_key: {}
+ratchet_volume_packages: [clevis-luks, clevis-tpm2, e2fsprogs]
+
 # More names for a host's certificate, such as a load balancer's.
 ratchet_aliases: []
 

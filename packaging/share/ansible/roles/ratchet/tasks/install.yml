@@ -27,3 +27,7 @@
   ansible.builtin.command: runuser -u ratchet -- /usr/lib/ratchet/lib/renew-cache
   register: ratchet_cache
   changed_when: ratchet_cache.stdout != ''
+
+- name: Set up the encrypted volume
+  ansible.builtin.include_tasks: volume.yml
+  when: ratchet_volume | length > 0

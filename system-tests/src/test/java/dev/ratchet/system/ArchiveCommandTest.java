@@ -104,7 +104,13 @@ class ArchiveCommandTest {
     killTheArchive();
     cluster.ratchet("archive", "--retire").ok();
     cluster.awaitMetric("s1", noArchive);
-    cluster.modify("s1", People.delete("leaver") + People.add("cat") + edit("staff", "add", "member", People.dn("cat"))).ok();
+    cluster
+        .modify(
+            "s1",
+            People.delete("leaver")
+                + People.add("cat")
+                + edit("staff", "add", "member", People.dn("cat")))
+        .ok();
     Instant moment = Instant.now().plusMillis(1);
     Cluster.eventually(() -> assertThat(Instant.now()).isAfter(moment));
     cluster

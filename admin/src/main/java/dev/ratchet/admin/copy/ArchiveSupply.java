@@ -1,11 +1,11 @@
 package dev.ratchet.admin.copy;
 
-import dev.ratchet.admin.status.SafeguardMarks;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.http.AdminRequest;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.status.ReplicaPositions;
 import dev.ratchet.admin.status.Replicas;
+import dev.ratchet.admin.status.SafeguardMarks;
 import dev.ratchet.archive.wire.ArchiveMarks;
 import dev.ratchet.archive.wire.Envelope;
 import dev.ratchet.archive.wire.Heads;

@@ -1,8 +1,8 @@
 package dev.ratchet.admin.status;
 
-import dev.ratchet.replication.Replica;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Safeguards;
+import dev.ratchet.replication.Replica;
 import dev.ratchet.server.SecretHolders;
 
 /** The {@link Safeguards}, which replicate as marks, so that no revert forgets them. */

@@ -56,7 +56,8 @@ final class Leavers {
             new Undone.Deed(
                 each.getKey().group,
                 each.getValue().millis,
-                "%s removed: %s".formatted(each.getKey().kind.attribute(), names.get(each.getKey()))));
+                "%s removed: %s"
+                    .formatted(each.getKey().kind.attribute(), names.get(each.getKey()))));
   }
 
   /** Null unless the restored group has that member. */

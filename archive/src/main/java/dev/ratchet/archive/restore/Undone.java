@@ -120,7 +120,10 @@ public final class Undone {
   public List<String> lines(Directory restored) {
     return Stream.concat(
             deeds.values().stream().flatMap(each -> each.values().stream()), leavers.in(restored))
-        .sorted(Comparator.comparingLong(Deed::millis).thenComparingLong(Deed::entry).thenComparing(Deed::what))
+        .sorted(
+            Comparator.comparingLong(Deed::millis)
+                .thenComparingLong(Deed::entry)
+                .thenComparing(Deed::what))
         .flatMap(deed ->
             Stream.ofNullable(restored.get(deed.entry))
                 .map(entry ->

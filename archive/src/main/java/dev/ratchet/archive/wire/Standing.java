@@ -29,7 +29,8 @@ public record Standing(
    *
    * @param inStepMillis the archive of that timeline can restore every write up to then, or 0
    * @param gapMillis when its last gap ended, or 0
-   * @param backupMillis the time of its last backup, once it has every site's writes up to then, or 0
+   * @param backupMillis the time of its last backup, once it has every site's writes up to then, or
+   *     0
    */
   public record Question(
       List<Position> heads,
@@ -44,7 +45,12 @@ public record Standing(
 
     public static Question read(ByteReader in) {
       return new Question(
-          in.list(Position::read), in.flag(), Timeline.read(in), in.varLong(), in.varLong(), in.varLong());
+          in.list(Position::read),
+          in.flag(),
+          Timeline.read(in),
+          in.varLong(),
+          in.varLong(),
+          in.varLong());
     }
 
     public void write(ByteWriter out) {
