@@ -37,6 +37,7 @@ final class PeerLink implements Conversation {
   private final LinkEvents events;
   private final Map<Long, PeerLink> links;
   private volatile @Nullable Connection connection;
+  private volatile @Nullable LinkThread thread;
   private volatile boolean abandoned;
   private volatile int format = Format.OLDEST_SPOKEN;
 
@@ -59,7 +60,7 @@ final class PeerLink implements Conversation {
   }
 
   /** Hands the burst to the event loop. False while the link is still being dialled. */
-  boolean flush() {
+  boolean flush(@Nullable LinkLoop own) {
     Connection open = connection;
     if (open == null) {
       return !links.containsKey(number);
@@ -67,10 +68,25 @@ final class PeerLink implements Conversation {
     if (!burst.isEmpty() && open.channel().isActive()) {
       List<Message> messages = burst;
       int compressFrom = betweenSites ? MIN_COMPRESSED_BYTES : MIN_COMPRESSED_LOCAL_BYTES;
-      open.channel().eventLoop().execute(() -> write(open, messages, compressFrom));
+      Runnable write = () -> write(open, messages, compressFrom);
+      LinkThread carrier = Objects.requireNonNull(thread);
+      carrier.carried(weight(messages));
+      if (own == null) {
+        carrier.write(write);
+      } else {
+        carrier.write(write, own.eventLoop());
+      }
     }
     burst = new ArrayList<>();
     return true;
+  }
+
+  private static long weight(List<Message> messages) {
+    long weight = 0;
+    for (Message message : messages) {
+      weight += message instanceof Message.Changes carried ? carried.block().weight() : 0;
+    }
+    return weight;
   }
 
   boolean isArriving() {
@@ -90,6 +106,7 @@ final class PeerLink implements Conversation {
   @Override
   public void began(Connection opened, Greeting peer) {
     format = Math.min(peer.newestFormat(), Format.NEWEST);
+    thread = new LinkThread(opened.channel());
     connection = opened;
     if (abandoned) {
       opened.close();
@@ -120,6 +137,7 @@ final class PeerLink implements Conversation {
     } else if (packing != PLAIN) {
       throw new NewerFormatException("frame packing " + packing);
     }
+    Objects.requireNonNull(thread).carried(bytes.length);
     ByteReader in = new ByteReader(bytes);
     while (in.hasMore() && !abandoned) {
       Message message = MessageCodec.read(in, format);

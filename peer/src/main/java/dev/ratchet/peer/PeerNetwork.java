@@ -20,8 +20,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The peer port of one run. Open a new one for each run: links, TLS state and random state then end
@@ -43,6 +45,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private final Map<String, OutgoingCalls> calls = new HashMap<>();
   private final Map<Topic, CallHandler> handlers = new ConcurrentHashMap<>();
   private final List<PeerLink> unflushed = new ArrayList<>();
+  private @Nullable LinkLoop ownLoop;
   private volatile FileLink.End seeds = _ -> {};
   private volatile FileLink.End layers = _ -> {};
 
@@ -172,6 +175,17 @@ public final class PeerNetwork implements Network, AutoCloseable {
     return open;
   }
 
+  /**
+   * For the replica's thread, which must keep the loop running from now on, and close this network.
+   * Each link moves there at its next flush.
+   *
+   * @param mayWait is asked just before the loop waits
+   */
+  public LinkLoop takeOverLinks(BooleanSupplier mayWait) {
+    ownLoop = new LinkLoop(mayWait);
+    return ownLoop;
+  }
+
   /** Live counters by advertised address. */
   public Map<String, PeerBytes> traffic() {
     return endpoint.traffic();
@@ -194,7 +208,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   @Override
   public void flush() {
-    unflushed.removeIf(PeerLink::flush);
+    unflushed.removeIf(link -> link.flush(ownLoop));
   }
 
   @Override
@@ -214,6 +228,9 @@ public final class PeerNetwork implements Network, AutoCloseable {
   @Override
   public void close() {
     links.clear();
+    if (ownLoop != null) {
+      ownLoop.close();
+    }
     endpoint.close();
   }
 

@@ -24,6 +24,7 @@ final class TestPeer implements LinkEvents, AutoCloseable {
   final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
   final String address;
   final PeerNetwork network;
+  volatile Thread lastReader;
 
   TestPeer(KeyringSource keyring, Path blockedPeers) throws IOException {
     address = freeAddress();
@@ -60,6 +61,7 @@ final class TestPeer implements LinkEvents, AutoCloseable {
 
   @Override
   public void received(long link, Message message) {
+    lastReader = Thread.currentThread();
     events.add(new Received(link, message));
   }
 

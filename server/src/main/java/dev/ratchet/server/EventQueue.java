@@ -1,11 +1,14 @@
 package dev.ratchet.server;
 
+import dev.ratchet.peer.LinkLoop;
+import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.ReplicaEvent;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What other threads have for one run's replica. It needs no bound of its own: links are bounded by
@@ -18,6 +21,7 @@ final class EventQueue {
   private final Queue<ReplicaEvent> events = new ConcurrentLinkedQueue<>();
   private final Thread consumer = Thread.currentThread();
   private volatile long parkedMillis;
+  private volatile @Nullable LinkLoop links;
   private volatile long turns;
   private volatile boolean closed;
 
@@ -31,7 +35,24 @@ final class EventQueue {
     if (closed) {
       dropAll();
     } else if (parkedMillis > withinMillis) {
-      LockSupport.unpark(consumer);
+      parkedMillis = 0;
+      if (links instanceof LinkLoop own) {
+        own.wake();
+      } else {
+        LockSupport.unpark(consumer);
+      }
+    }
+  }
+
+  /** From now on the consumer reads and writes the links itself, between its turns. */
+  void takeOverLinks(PeerNetwork network) {
+    links = network.takeOverLinks(() -> parkedMillis > 0);
+  }
+
+  /** Sends what a turn has flushed. */
+  void endTurn() {
+    if (links instanceof LinkLoop own) {
+      own.write();
     }
   }
 
@@ -39,17 +60,29 @@ final class EventQueue {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the consumer writes it.
   void deliver(Replica replica, long waitMillis) {
     turns++;
-    if (waitMillis > 0 && events.isEmpty()) {
-      parkedMillis = waitMillis;
-      if (events.isEmpty()) {
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(waitMillis));
-      }
-      parkedMillis = 0;
-    }
+    await(waitMillis);
     ReplicaEvent event;
     for (int i = 0; i < MAX_BURST && (event = events.poll()) != null; i++) {
       event.deliver(replica);
     }
+  }
+
+  private void await(long millis) {
+    parkedMillis = Math.max(0, millis);
+    if (!events.isEmpty()) {
+      parkedMillis = 0;
+    }
+    long leftNanos = TimeUnit.MILLISECONDS.toNanos(parkedMillis);
+    if (links instanceof LinkLoop own) {
+      long endNanos = System.nanoTime() + leftNanos;
+      do {
+        own.read(leftNanos);
+        leftNanos = endNanos - System.nanoTime();
+      } while (parkedMillis > 0 && leftNanos > 0);
+    } else if (leftNanos > 0) {
+      LockSupport.parkNanos(leftNanos);
+    }
+    parkedMillis = 0;
   }
 
   HangWatch watchConsumer(long patienceLooks) {

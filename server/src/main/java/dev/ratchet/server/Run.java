@@ -116,6 +116,7 @@ final class Run implements Host {
       while (ending.get() == null) {
         server.checkLdap();
         long dueMillis = running.flush();
+        events.endTurn();
         if (ending.get() == null) {
           server.yielding.afterTurn(this, running);
           gatherDuringPortion(dueMillis - uptimeMillis());
@@ -471,6 +472,8 @@ final class Run implements Host {
       openPorts();
     }
     serving = true;
+    // At the gate this thread has a backlog to admit, and the links' own threads take its decoding.
+    events.takeOverLinks(network().orElseThrow());
     ThreadPriorities.serving();
     openWriter().startChores();
     purgeHorizon.start(network().orElseThrow(), handle().orElseThrow());
