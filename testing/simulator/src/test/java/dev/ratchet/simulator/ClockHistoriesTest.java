@@ -57,7 +57,7 @@ class ClockHistoriesTest {
       for (String other : List.of("A", "B")) {
         story.stall(error < 0 ? "C" : other, error < 0 ? other : "C");
       }
-      story.server("C").setClockError(Long.signum(error) * 50);
+      story.server("C").setClockError(Long.signum(error) * 50L);
       story.seconds(2);
       story.cluster.heal();
       story.seconds(0.01);
