@@ -116,13 +116,13 @@ The first row of each load is the code from before the panel and the flat tree. 
 | 200 | Before | 250, 533, 453 | 47, 107, 72 | 391, 1,253, 512 |
 | | Today | 586, 688, 549 | 76, 77, 65 | 877, 1,352, 590 |
 
-The medians are alike, and switching the panel off gains nothing at the lower load. But today's write p99 was the higher one in five of six pairs. Runs of one build differ by as much, and the cause has not been traced.
+The medians are alike, and switching the panel off gains nothing at the lower load. But today's write p99 was the higher one in five of six pairs. Runs of one build differ by as much, and the cause had not been traced. [A later look](what-a-round-waits-for.md#overload) found one, and changed the fit.
 
 ## What stands in the way
 
 - The target for the fleet is the WAN's round trip and 15 ms at the median, and it is missed. A round of 20 ms includes the mates' own syncs, witnesses and waits for the WAN. With nearly no lease, the simulator's p99 was still 37 ms.
 - A server that loses half of its time still takes 60 ms for a read. Asking three in place of sixteen did not change that, so it is the floor that it waits for: it must show what the site has saved. It also asks for no new floor while one is unmet, and a write there proves itself current twice.
-- A server that stalls for over 11 ms in the first 30 ms of a WAN cut loses its hold. If the cut has caught a write in its journal, its reads may then wait until the site saves alone. By the code, a change of the panel in those 5 s can do the same. Neither has been measured.
+- A stall or a change of the panel at a WAN cut held up reads. That is [mostly fixed](bugs/a-stall-at-a-wan-cut-holds-up-reads.md).
 - A site of up to three keeps leases of 100 ms.
 
 ## What lost, and wrong guesses
