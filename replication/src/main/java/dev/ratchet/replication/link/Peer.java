@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A link to one run of another server, from its hello on. */
 public final class Peer {
+  private static final int OFTEN_PERCENT = 15;
 
   private final LocalRun self;
   private final AwakeClock clock;
@@ -332,6 +333,11 @@ public final class Peer {
    */
   public boolean lags() {
     return stalls.lags();
+  }
+
+  /** Whether it stalls so often that a short lease would lapse many times a second. */
+  public boolean stallsOften() {
+    return stalls.percent() > OFTEN_PERCENT;
   }
 
   /** Whether its turns are overdue for most of the time. */

@@ -74,6 +74,10 @@ final class Mate {
     return peer != null && peer.lags();
   }
 
+  boolean stallsOften() {
+    return peer != null && peer.stallsOften();
+  }
+
   boolean isSwamped() {
     return peer != null && peer.isSwamped();
   }

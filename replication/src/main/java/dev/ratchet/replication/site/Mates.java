@@ -32,6 +32,7 @@ final class Mates {
   private List<String> unheard = List.of();
   private long revision = -1;
   private boolean allTold;
+  private boolean mostStall;
 
   Mates(LocalRun self, Log log, Peers peers, MemberLists lists) {
     this.self = self;
@@ -78,6 +79,16 @@ final class Mates {
       }
     }
     unheard = absent.equals(unheard) ? unheard : List.copyOf(absent);
+    int stalling = 0;
+    for (String address : lists.members()) {
+      stalling += at(address) instanceof Mate mate && mate.stallsOften() ? 1 : 0;
+    }
+    mostStall = 2 * stalling >= lists.members().size();
+  }
+
+  /** Whether half of the members stall often, so that there is nobody quick to go on with. */
+  boolean mostStall() {
+    return mostStall;
   }
 
   /**

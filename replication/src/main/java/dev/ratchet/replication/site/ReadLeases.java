@@ -77,6 +77,7 @@ final class ReadLeases {
   private List<List<String>> inForce = List.of();
 
   private List<RunId> panel = Panel.NONE;
+  private long roundMillis;
   private boolean waitsForWan;
   private boolean queued;
   private long stalledAt;
@@ -129,10 +130,13 @@ final class ReadLeases {
   /**
    * Says what the next asks are to name.
    *
+   * @param nowRoundMillis the time of a round, to which short leases are fitted
    * @param nowWaitsForWan this server shows no more only because its journal waits for another site
    * @param nowQueued that wait has become a standstill
    */
-  void askUnder(List<RunId> chosen, boolean nowWaitsForWan, boolean nowQueued) {
+  void askUnder(
+      List<RunId> chosen, long nowRoundMillis, boolean nowWaitsForWan, boolean nowQueued) {
+    roundMillis = nowRoundMillis;
     // Under another panel it would get new floors, which it may be unable to show.
     panel = nowQueued ? named : chosen;
     waitsForWan = nowWaitsForWan;
@@ -356,9 +360,7 @@ final class ReadLeases {
         continue;
       }
       long shortMillis =
-          named.contains(lease.grantor.run())
-              ? lease.shortMillis(self.timing(), heads.usualRoundMillis())
-              : 0;
+          named.contains(lease.grantor.run()) ? lease.shortMillis(self.timing(), roundMillis) : 0;
       long dueAt =
           urgent
               ? lease.askedAt() + pause
@@ -391,8 +393,7 @@ final class ReadLeases {
   /** While most of the panel is not, every member is asked for a lease of its own. */
   private boolean isPrompt(Lease lease) {
     long dueAt =
-        Math.max(lease.askedAt(), stalledAt)
-            + 2 * lease.shortMillis(self.timing(), heads.usualRoundMillis());
+        Math.max(lease.askedAt(), stalledAt) + 2 * lease.shortMillis(self.timing(), roundMillis);
     return !lease.isAsking() || !self.reached(self.now() + dueAt - clock.elapsed());
   }
 

@@ -150,7 +150,8 @@ final class SiteLeases {
       }
       boolean queued = isQueued(waitsForWan);
       grantor.grant(gathering.panel(), queued);
-      reads.askUnder(gathering.panel(), waitsForWan, queued);
+      long roundMillis = mates.mostStall() ? self.timing().lease() : heads.usualRoundMillis();
+      reads.askUnder(gathering.panel(), roundMillis, waitsForWan, queued);
       if (queued || (waitsForWan && !gathering.panel().isEmpty())) {
         // A server that lost its place as a holder now could not show its next floor.
         reads.use();
@@ -158,7 +159,7 @@ final class SiteLeases {
       report(me);
       mates.linked().forEach(this::report);
       if (gathering.gatherer() instanceof Gatherer gatherer) {
-        gatherer.advance(gathering.panel(), offSiteMillis, heads.usualRoundMillis());
+        gatherer.advance(gathering.panel(), offSiteMillis, roundMillis);
       }
       storePace.measure(
           applier, () -> gathering.gatherer() instanceof Gatherer it && it.isOutrun(self.run()));

@@ -4,7 +4,11 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.port.Timing;
+import dev.ratchet.replication.wire.Message;
 import dev.ratchet.simulator.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What leases cost the clients of a large site, in simulated time. */
@@ -31,6 +35,21 @@ class ReadSiteTest {
     site.cluster.run(SECOND);
 
     assertThat(site.readMillis(_ -> true, 0.99)).isZero();
+  }
+
+  @Test
+  void leasesGrowWhereMostServersStallOften() {
+    ReadSite site = site(MILLISECOND / 10);
+    site.servers.forEach(server -> site.steal(server, 0.3, 15 * MILLISECOND));
+    site.cluster.run(3 * SECOND);
+    List<Long> asked = new ArrayList<>();
+    site.cluster.world.wires.tap((_, _, message, _) -> {
+      if (message instanceof Message.LeaseAsk ask && ask.shortMillis() > 0) {
+        asked.add(ask.shortMillis());
+      }
+    });
+    site.cluster.run(SECOND);
+    assertThat(asked).containsOnly(Timing.DEFAULT.lease());
   }
 
   @Test
