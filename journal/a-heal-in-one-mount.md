@@ -91,6 +91,29 @@ We first blamed the cold store. But [admission](admission.md) let thousands of c
 
 | The slowest write after a mount, simulated, ms | Before | Without the mount in the count | With both |
 |---|---|---|---|
-| 9,000 changes and 3,000 a second more, applied at 5,000 a second | 1,788 | 769 | XA |
-| Applied at 12,000 a second, with 50 ms for a round trip in the site | 1,118 | 509 | XB |
+| 9,000 changes and 3,000 a second more, applied at 5,000 a second | 1,788 | 769 | 769 |
+| Applied at 12,000 a second, with 50 ms for a round trip in the site | 1,118 | 509 | 369 |
 
+The first row's 769 ms come at the drain's end, and the seconds before it had 320 to 370. We think that the stream's last window passes for live changes there, which may be 4,096 at once.
+A site of two with a backlog of 7,000 had 933 ms with only the first correction, and under 600 with both. That is `HealTest`.
+
+## On the rig
+
+The rig's heal, with clients in both sites, a line of 8 Mbit/s over 40 ms, 300,000 entries and a backlog of 600,000 changes. The line is slow so that the fetch takes 20 s, as at full size.
+All servers and clients shared five cores, which they saturated at times. So the runs say little about waits. Each row is one run, and the last three passed the check of every promise and entry.
+
+| Case | Shown, s | Current, s | What happened |
+|---|---|---|---|
+| Before (2f31f53d), with 900 writes a second at the source | 21.5 | 24.8 | It replayed 21,000 changes. |
+| Now, and a mate was reverted as it asked for the further layers | 23.0 | 23.5 | One mount, with 863 kB of further layers. The site of two waited 2 s for its lost member, and four writes failed. |
+| A site of three, whose second server's connection carried 3 Mbit/s | 22.0 | 23.2 | It gave way after 4 s. That connection would have taken 45 s (computed). |
+| With 150,000 changes of the site's own, at 10 Mbit/s and 1,200 writes | 18.1 | 25.4 | The site's own backlog crossed as layers in 7 s. No top-up was made. |
+
+In the last run the later layers were 6 MB, over a quarter of the first. The source had probably merged the healing site's own changes with its new ones. At full size those would be a tenth (computed).
+
+## What stands in the way
+
+- **No site of 23 was measured.** From the trial's own times we expect it to be current after about 41 s: 34 for the bytes, 3 for the straggler, and 4 for the top-up and the rest. Merged layers should take a third off the 34. The target is 25.
+- **The first server's rate.** The trial's fourth server had its bytes after 30 s, so the limit lay at the chain's start. Its first server is also the site's root. We do not know whether its cores or the WAN's window held it.
+- **A site's own backlog of under 100,000 changes is replayed.** The 4,700 a second were probably the receiver's pace: its store took half a core for 3,000 changes a second, over 184 layers. A real backlog of 3M goes as layers, so that rate does not apply to it.
+- **A third site** must replay the same backlog before it can confirm the second's new writes. That was the wait of 2 s in the first trial, going by its logs. Fetching layers from fewer changes might end both, once a small mount is cheap. We did not try it.

@@ -185,7 +185,7 @@ public final class LayerExchange {
 
   /** The result is for the preparer's thread, which has ended any earlier preparation by then. */
   private Supplier<ArrivingMount> takeBegun(List<Incoming> layers) {
-    for (List<Incoming> first : prepared.keySet()) {
+    for (List<Incoming> first : List.copyOf(prepared.keySet())) {
       if (Collections.indexOfSubList(layers, first) == 0
           && prepared.remove(first) instanceof CompletableFuture<Mount> earlier
           && !earlier.isCompletedExceptionally()) {

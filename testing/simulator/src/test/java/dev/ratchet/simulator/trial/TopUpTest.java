@@ -86,7 +86,7 @@ class TopUpTest {
     cluster.settle();
   }
 
-  /** The WAN takes 10 s over the files, and the chain's second server four times as long. */
+  /** The WAN takes 5 s over the files, and the chain's second server four times as long. */
   @Test
   void aSlowServerHoldsUpNobodyBehindItInTheChain() {
     cluster.isolate(far);
@@ -96,14 +96,14 @@ class TopUpTest {
     List<Machine> chain = new ArrayList<>();
     cluster.world.wires.tap((_, to, message, _) -> {
       if (message instanceof LayerReply && chain.size() < 2 && chain.add(to)) {
-        to.slowIncomingFiles(chain.size() == 1 ? 6000 : 24_000);
+        to.slowIncomingFiles(chain.size() == 1 ? 3000 : 12_000);
       }
     });
     cluster.heal();
     assertThat(cluster.runUntil(() -> chain.size() == 2, 3 * SECOND)).isTrue();
 
     List<Machine> rest = far.stream().filter(machine -> !machine.equals(chain.get(1))).toList();
-    assertThat(cluster.runUntil(() -> showBacklog(rest), 15 * SECOND)).isTrue();
+    assertThat(cluster.runUntil(() -> showBacklog(rest), 12 * SECOND)).isTrue();
     cluster.settle();
   }
 
