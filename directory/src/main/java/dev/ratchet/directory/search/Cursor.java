@@ -316,7 +316,7 @@ public final class Cursor {
       ImportedScope likely = new ImportedScope(published, base.id());
       head =
           planner.skipped() instanceof Planner.Span span
-              ? FirstCandidates.partial(likely.firstOf(span))
+              ? FirstCandidates.either(likely.firstEntries(), () -> likely.firstOf(span))
               : stream == null ? head : FirstCandidates.partial(likely.firstOf(stream));
       return null;
     }

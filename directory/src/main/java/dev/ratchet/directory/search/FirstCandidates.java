@@ -1,5 +1,6 @@
 package dev.ratchet.directory.search;
 
+import java.util.function.Supplier;
 import dev.ratchet.store.CachedStore;
 import dev.ratchet.store.Ids;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class FirstCandidates {
   private final boolean whole;
   private final Planner.@Nullable Span span;
   private long[] ids;
+  private @Nullable Supplier<long[]> fallback;
   private int position;
   private int misses;
 
@@ -35,6 +37,13 @@ final class FirstCandidates {
 
   static FirstCandidates partial(long... ids) {
     return new FirstCandidates(ids, false, null);
+  }
+
+  /** It turns to the others if the first stop paying. */
+  static FirstCandidates either(long[] first, Supplier<long[]> others) {
+    FirstCandidates candidates = partial(first);
+    candidates.fallback = others;
+    return candidates;
   }
 
   static FirstCandidates of(Planner.Span span) {
@@ -58,12 +67,17 @@ final class FirstCandidates {
     misses += matched ? 0 : 1;
   }
 
-  /** Reads further into the range, and says whether that gave more. */
+  /** Reads further into the range or turns to the fallback, and says whether that gave more. */
   boolean extend(CachedStore store) {
     if (span != null && pays() && ids.length < MAX_KEYS) {
       Ids more = new Ids();
       store.collect(span.from(), span.to(), more, Math.min(GROWTH * ids.length, MAX_KEYS));
       ids = more.toArray();
+    } else if (fallback != null && !pays()) {
+      ids = fallback.get();
+      fallback = null;
+      position = 0;
+      misses = 0;
     }
     return hasNext();
   }

@@ -72,7 +72,12 @@ final class ImportedScope {
     return Arrays.copyOf(ids.toArray(), Math.min(ids.size(), MAX_CANDIDATES));
   }
 
-  /** Those among a range's first keys, and then any, in case most of the scope matches. */
+  /** In case most of the scope matches. */
+  long[] firstEntries() {
+    return LongStream.range(first, end).limit(MAX_CANDIDATES).toArray();
+  }
+
+  /** Those among a range's first keys. */
   long[] firstOf(Planner.Span span) {
     Ids ids = new Ids();
     int[] left = {first < end ? MAX_KEYS : 0};
@@ -91,7 +96,6 @@ final class ImportedScope {
               }
               return --left[0] > 0 && ids.size() < MAX_CANDIDATES;
             });
-    LongStream.range(first, end).limit(MAX_CANDIDATES - ids.size()).forEach(ids::add);
     return ids.toArray();
   }
 }

@@ -48,7 +48,7 @@ class ImportedScopeTest {
         IntStream.range(0, PEOPLE)
             .mapToObj(i ->
                 "uid=u%d,%s|sn=%s|givenName=%s"
-                    .formatted(i, dn, i % 2 == 0 ? "ash" : "elm", i % 2 == 0 ? "ann" : "eve")));
+                    .formatted(i, dn, i % 4 == 0 ? "ash" : "elm", i % 4 == 0 ? "ann" : "eve")));
   }
 
   @AfterAll
@@ -64,7 +64,7 @@ class ImportedScopeTest {
       found += cursor.next() == null ? 0 : 1;
     }
 
-    assertThat(cursor.examined()).isLessThan(200);
+    assertThat(cursor.examined()).isLessThan(300);
   }
 
   @ParameterizedTest
@@ -73,7 +73,7 @@ class ImportedScopeTest {
     List<Entry> found = drain(store.cursor(SITE, Scope.SUBTREE, filter));
 
     assertThat(found.stream().map(entry -> entry.dn().toString()))
-        .hasSize(PEOPLE / 2 + 1)
+        .hasSize(PEOPLE / 4 + 1)
         .doesNotHaveDuplicates()
         .allMatch(dn -> dn.endsWith(SITE))
         .contains("uid=new," + SITE, "uid=moved," + SITE);
