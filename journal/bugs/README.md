@@ -327,6 +327,7 @@
 
 ## Memory, disks and the store
 
+- [A repair of old groups read the whole directory on every server](a-repair-reads-the-whole-directory.md)
 - [A flush returned before its writes were durable](a-flush-returned-before-it-was-durable.md)
 - [An abandoned copy could keep a disk full](abandoned-copy-keeps-a-disk-full.md)
 - [Closing a store that had just been opened could hang for good](closing-a-store-just-opened-hangs.md)

@@ -1,8 +1,8 @@
 package dev.ratchet.directory.search;
 
-import java.util.function.Supplier;
 import dev.ratchet.store.CachedStore;
 import dev.ratchet.store.Ids;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
