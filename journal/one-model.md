@@ -33,6 +33,7 @@ Some thirty other failures were the model's, or the manual's. The manual does no
 
 - Of two spellings that are added at once, either may show.
 - An undelete takes its name anew, so it beats an entry that took the name before it, unseen.
+- An undelete that an unseen delete overrules may or may not take the values that wait for its name.
 - An entry in both `member` and `uniqueMember` has one end.
 - If a removal of a member loses to an add that had not seen it, the old end counts again. A delete and an add of a member in one request keep the end too.
 - A repeated add of an end, and a delete of all ends where there is none, succeed.

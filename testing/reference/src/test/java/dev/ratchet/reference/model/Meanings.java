@@ -55,12 +55,20 @@ final class Meanings {
         ofName.stream()
             .allMatch(other -> other.write.saw(first.write) || first.write.saw(other.write));
     boolean heldSince = first.write.isAfter(write) || isLastWordOn(first);
-    if (undisputed && heldSince && first.name.isSameAs(name)) {
+    if (undisputed && heldSince && !isOverruledUndelete(first) && first.name.isSameAs(name)) {
       return new Meaning(List.of(first.entry), List.of(first.write));
     }
     return new Meaning(
         Stream.concat(Stream.of(value), ofName.stream().map(Take::entry)).distinct().toList(),
         List.of());
+  }
+
+  /** The manual does not say whether it takes the name, since its entry stays deleted. */
+  private boolean isOverruledUndelete(Take take) {
+    return facts.of(take.entry, Undeleted.class).stream()
+            .anyMatch(it -> it.write().equals(take.write))
+        && facts.of(take.entry, Deleted.class).stream()
+            .anyMatch(it -> !take.write.saw(it.write()) && !it.write().saw(take.write));
   }
 
   private boolean isLastWordOn(Take take) {
