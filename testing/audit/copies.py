@@ -113,7 +113,7 @@ class Copier(Actor):
         return True
 
 
-def _compare(
+def compare(
     host: Host, what: str, server: str, due: dict[str, Entry], found: dict[str, Entry]
 ) -> None:
     wrong = sorted(
@@ -126,17 +126,21 @@ def _compare(
     )
 
 
-def at_rest(host: Host, settler: Settler, source: str) -> None:
-    """Exports the directory, then restores all of it while one server keeps its disk."""
-    settler.barrier()  # The last sign-ins may have replaced fast hashes.
-    due = settler.dump(source)
-    words = ["--lab", str(host.root), "--server", source]
+def check_export(host: Host, source: str, due: dict[str, Entry], *words: str) -> None:
     stored = {
         dn: {name: values for name, values in entry.items() if name not in DERIVED}
         for dn, entry in due.items()
     }
     exported = {dn: replicated(entry) for dn, entry in _export(host, *words) or []}
-    _compare(host, "export", source, stored, exported)
+    compare(host, "export", source, stored, exported)
+
+
+def at_rest(host: Host, settler: Settler, source: str) -> None:
+    """Exports the directory, then restores all of it while one server keeps its disk."""
+    settler.barrier()  # The last sign-ins may have replaced fast hashes.
+    due = settler.dump(source)
+    words = ["--lab", str(host.root), "--server", source]
+    check_export(host, source, due, *words)
     backup, start = host.new_image(), host.recorder.now()
     host.must("backup", str(backup), *words)
     outdated, restored, *empty = sorted(host.urls, key=lambda server: server != source)
@@ -158,5 +162,5 @@ def at_rest(host: Host, settler: Settler, source: str) -> None:
         host.swap(outdated, None)
     host.lab("start", outdated)
     for server in host.urls:
-        _compare(host, "restore", server, due, settler.dump(server))
+        compare(host, "restore", server, due, settler.dump(server))
     settler.barrier()

@@ -9,6 +9,7 @@ import oneway
 import population as people
 import power
 import sickness
+from archived import Archived
 from backlogs import Backlogs
 from client import Client
 from clocks import Clocks
@@ -27,7 +28,15 @@ DISK_FULL = "the disk has less than min-free-space"
 
 
 class Faults(
-    Backlogs, Clocks, Damage, power.Power, sickness.Sickness, SiteLosses, Sites, Undo
+    Archived,
+    Backlogs,
+    Clocks,
+    Damage,
+    power.Power,
+    sickness.Sickness,
+    SiteLosses,
+    Sites,
+    Undo,
 ):
     undetected_done = False
 
@@ -426,4 +435,5 @@ if oneway.POSSIBLE:
 if sickness.CAN_HANG:
     LATER["hung-disks"] = Faults.hung_disks
     LATER["hung-fetches"] = Faults.hung_fetches
+LATER["archive-under-reverts"] = Faults.archive_under_reverts
 ALL |= LATER

@@ -91,6 +91,9 @@ def _under_load(options: Namespace, host: Host) -> None:
     print(f"{recorder.now():6.1f} s  whole-restore", file=sys.stderr)
     with host.event("fault", detail="whole-restore"):
         copies.at_rest(host, settler, chaos.pick())
+    print(f"{recorder.now():6.1f} s  restore-from-archive", file=sys.stderr)
+    with host.event("fault", detail="restore-from-archive"):
+        chaos.archive_at_rest()
 
 
 def _strike(
