@@ -24,7 +24,7 @@ import picocli.CommandLine;
 @Isolated("Its seeds would queue behind every other test, within its own time limit.")
 class RandomSeedsTest {
   private static CompletableFuture<Report> larger;
-  private static List<CompletableFuture<Void>> stories;
+  static List<CompletableFuture<Void>> stories;
 
   /** Each test waits mostly for one long seed, so they all run side by side. */
   @BeforeAll
