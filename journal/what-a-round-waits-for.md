@@ -63,7 +63,7 @@ But p99 tripled in every other second. Servers paused their reports only while a
 The third row was landed first. Then one bad second at the start of a load cost a noisy site 15 ms on each write for ten seconds, as any stall of a whole site would.
 The pause is a millisecond for each member. In such a site the root and the gatherers still come to [lag](holders-that-lag.md) in turn, for their roles' sake.
 
-**On real servers, today's code is slower than 0.7.0 when cores are short.** Two labs of five ran side by side, each on two cores of a very busy host, with only the quick compiler and no start-up caches.
+**On real servers that were short of cores, the panel did lose.** *Today* is commit 619e4fbf. Two labs of five ran side by side, each on two cores of a very busy host, with only the quick compiler and no start-up caches.
 They took 80 writes and 300 reads a second. A cell is one pair of runs of 15 s. No request failed and no answer was wrong.
 
 | Write, ms | p50 | p99 |
@@ -73,10 +73,11 @@ They took 80 writes and 300 reads a second. A cell is one pair of runs of 15 s. 
 | Today without a panel, and with it | 42 and 56 | 533 and 950 |
 | **With long leases while most stall,** and without that rule | 46 and 63; 75 and 108 | 815 and 721; 1,974 and 2,245 |
 | 0.7.0, and today with that rule | 30 and 61 | 252 and 214 |
+| 0.7.0, and 5d6cbdfc | 93 and 78; 82 and 68; 70 and 96 | 1,434 and 1,319; 799 and 1,016; 455 and 1,204 |
 
 Servers there lose 30 to 80% of some seconds, while their quickest rounds stay quick. So short leases lapsed all over the site, and readers waited for floors.
 Now leases last 100 ms, and nobody is named a laggard, while half of the members lose over 15% of their time. That took over a quarter off the median in both pairs, and did nothing clear to p99.
-The median is still above 0.7.0's. In the one pair that we split by thread, the replica and the links used 0.13 cores against 0.095.
+The last row has that rule, and also links that run on the replica's thread, and no longer scans the directory after each start. Its medians are level with 0.7.0's, and its p99 was higher in two pairs of three.
 
 Seven servers on three cores, with the builds in turn, differed more between runs than between builds. A run on another machine lost so much time to its host that it said nothing.
 
@@ -110,7 +111,8 @@ We did not close a slow server's port. That would move clients that have no bala
 No [safety rule](../docs/safety-rules.md) changes, and no message. A lease's length, up to 100 ms, and the moment of a report were always free choices. `hold-outlasts-lease` sets only the earliest end of a hold, and [one fix](bugs/a-stall-at-a-wan-cut-holds-up-reads.md) ends some later.
 A server may name any panel. `BrokenLeaseRulesTest` still catches all of its mutants.
 
-`bench read-back --in-flight` ran on one of two sites of five, through 196 pauses of 10 to 300 ms, some of two servers. None of 52,261 answers was stale. It counted 24 requests as unanswered, and does not record why.
+`bench read-back --in-flight` ran on one of two sites of five, through 196 pauses of 10 to 300 ms, some of two servers. None of 52,261 answers was stale. Nor was any of 52,000 at 5d6cbdfc, through 205 pauses.
+The two runs counted 24 and 11 requests as unanswered, and do not record why.
 
 ## What stands in the way
 
