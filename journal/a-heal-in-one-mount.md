@@ -111,6 +111,9 @@ All servers and clients shared five cores, which they saturated at times. So the
 
 In the last run the later layers were 6 MB, over a quarter of the first. The source had probably merged the healing site's own changes with its new ones. At full size those would be a tenth (computed).
 
+**A real backlog of the site's own** is 3M changes. In one more run, at 1 Gbit/s and without the last check, they crossed as 107 MB of layers, and both sites saved in two again after 13 s.
+73 of the healing site's writes timed out, as 131 had in the run with 150,000. Both runs had restarted one of its servers during the cut, and the timeouts ended as the voters granted that server IDs. So we take them for its adds, but did not trace them.
+
 ## What stands in the way
 
 - **No site of 23 was measured.** From the trial's own times we expect it to be current after about 41 s: 34 for the bytes, 3 for the straggler, and 4 for the top-up and the rest. Merged layers should take a third off the 34. The target is 25.
