@@ -28,3 +28,6 @@ The losing options were weighed on paper, and not built.
 
 **Its search of the disks found the recovery key in plain text.** Ansible logs each task's arguments to the host's journal, standard input included. We had thought only of its temporary files. The task now has `no_log`.
 Nothing else turned up: no line of the cluster secret or of a private key, no password, and no entry's name.
+
+The trial took 40 minutes on two shared cores, and went on by hand after that find, so the script has not yet run from end to end. With `no_log`, only the task's second run was tried, and it left no key in the journal.
+Both guests opened their volumes after a power cut, the one with Tang only once Tang was back. A revert and a clone of that one opened, took new invocation IDs and had the later write. The other's disks stayed locked with another TPM.
