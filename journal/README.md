@@ -69,6 +69,8 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Disks from before a `reopen`](reopened-histories.md)
 - [A panel grants short leases](a-panel-grants-short-leases.md)
 - [Writes during a heal](writes-during-a-heal.md)
+- [What a round waits for](what-a-round-waits-for.md)
+- [The archive as a witness](archive-as-witness.md)
 
 ## Rejoining and catching up
 
@@ -103,6 +105,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Clones that give way](clones-give-way.md)
 - [What a mount's survey costs](cost-of-a-survey.md)
 - [The aftermath of a large mount](aftermath-of-a-mount.md). It replaces the pace of upkeep in [just-after-a-mount](just-after-a-mount.md) and [first-heals-by-layers](first-heals-by-layers.md).
+- [A heal in one mount](a-heal-in-one-mount.md). It replaces the grace in [a-site-mounts-together](a-site-mounts-together.md).
 
 ## Writes
 
@@ -242,6 +245,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [One count of guesses, with the read-only servers](guesses-at-read-only-servers.md)
 - [Commands that act as a person](commands-as-people.md)
 - [The audit of reads](audited-reads.md)
+- [An encrypted volume](encrypted-volume.md)
 
 ## Operating and migrating
 
