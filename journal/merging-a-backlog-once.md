@@ -66,6 +66,27 @@ With layers arriving at 117 MB/s, into a store of 4M entries, the survey took 8.
 
 A merge of one mount's layers also writes no file of dates now, since all its rows have the mount's. That spares each read of such a row a second page.
 
+## On the rig
+
+A quarter of everything: 10M entries, 10.75M changes and a link of 250 Mbit/s, so the transfer takes as long as at full size. The server has a quarter of the checking to do in that time.
+Each source had four cores, and the two took 3,000 writes a second. They were stopped as soon as one had replayed the backlog, and the first revert came some 25 s after their restart.
+The two builds ran at the same time, on 16 cores each. The new one also has the changes made meanwhile in its first mount.
+
+| | Seconds to a saved write | MB offered | Layers | From 97% of the bytes to the write, s |
+|---|---|---|---|---|
+| 2f31f53d | 20.7, 19.6 | 505, 501 | 68, 45 | 1.4, 0.9 |
+| 00132609 | **15.7, 14.7, 13.9** | 375, 363, 356 | 17, 16, 15 | 1.0, 0.7, 0.7 |
+
+The old build's third run did not fit into the time. In both first runs the sources were cold and overloaded, with a write p99 of seconds before the revert. The old ones failed 4,412 writes during it, and the new ones none.
+
+These runs did not check every entry. One with 1M entries and 5M changes did, after two reverts, and found all promises kept.
+At full size, we killed a store in the middle of its merges and let it go on. Its 25.9M rows and 2.15M live names then had the same digest as the unmerged layers.
+
+## What stands in the way
+
+- **1,474 MB take 12.4 s,** and the bytes begin after 1.2 to 1.9 s. So 15 s leaves about a second for the last steps, which in a loaded site of 23 take several round trips of 100 ms or more. That was not measured here.
+- **A server that has just replayed a backlog still offers it unmerged,** for two to three minutes at full size. Whoever fetches then must merge too, and a loaded server may have only half a core for those 680 s.
+
 ## The aftermath
 
 Folding 4.3M changes into 4M entries took 79 s of processor time, with compaction and the compiler, and no method had over 5% of it. So four hours take 700 s or more, which no loaded server has to spare within 15 minutes.
@@ -73,3 +94,4 @@ The fold filled all cores but one until it ended. So that rule alone kept a serv
 
 But there is no hurry once the layers are merged. An uncached lookup over 17 layers [took 98 to 115 µs, against 62 to 70](rejoin-at-the-links-speed.md#what-each-change-gained-by-itself), and a server at peak has a dozen anyway.
 **So merges still take all cores but one, and the fold takes only what leaves half of them idle.** At peak it pays two changes for each that arrives, and it ends after the peak. Its price is 1.5 GB of disk for longer, and more work lost in a restart.
+This rule follows from those earlier figures. We did not measure it under a fleet's load.

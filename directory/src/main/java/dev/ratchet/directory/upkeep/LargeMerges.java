@@ -15,20 +15,21 @@ final class LargeMerges {
   /** About what a merge of many layers keeps on the heap. */
   private static final long PORTION_BYTES_A_MERGE = 48 << 20;
 
-  private final long most;
+  private final int most;
   private final DoubleSupplier spareCores;
   private final List<CompletableFuture<Void>> running = new ArrayList<>();
 
   LargeMerges(StoreSettings settings, DoubleSupplier spareCores) {
-    most = settings.portionBytes() / PORTION_BYTES_A_MERGE;
+    most = (int) (settings.portionBytes() / PORTION_BYTES_A_MERGE);
     this.spareCores = spareCores;
   }
 
   /** Throws what one that has ended threw. */
   void forgetEnded() {
-    for (CompletableFuture<Void> merge : List.copyOf(running)) {
+    for (var each = running.iterator(); each.hasNext(); ) {
+      CompletableFuture<Void> merge = each.next();
       if (merge.isDone()) {
-        running.remove(merge);
+        each.remove();
         PublishedState.await(merge);
       }
     }
