@@ -18,6 +18,7 @@
     <module>security</module>
     <module>interop</module>
     <module>history</module>
+    <module>changelog</module>
     <module>reconcile</module>
     <module>ldap</module>
     <module>disk</module>

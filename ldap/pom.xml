@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.ratchet</groupId>
+      <artifactId>ratchet-changelog</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ratchet</groupId>
       <artifactId>ratchet-interop</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -42,6 +42,12 @@
       <version>7.2.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>net.tirasa.connid.bundles</groupId>
+      <artifactId>net.tirasa.connid.bundles.ldap</artifactId>
+      <version>1.5.10</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -40,7 +40,7 @@ class PackageLayersTest {
   void theLdapFrontEndIsLayered() {
     assertEachUsesOnlyEarlierOnes(
         "ldap.wire ldap.settings ldap.tls ldap.capacity ldap.message ldap.results",
-        "ldap.serving ldap.feed ldap.operation ldap.connection ldap");
+        "ldap.serving ldap.changelog ldap.feed ldap.operation ldap.connection ldap");
   }
 
   /** The rows name all the packages of one module, the lowest first. */

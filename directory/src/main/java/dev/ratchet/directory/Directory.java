@@ -262,7 +262,7 @@ public final class Directory implements AutoCloseable {
     return published.entries();
   }
 
-  /** Rises when an entry outside the base changes. */
+  /** Rises when an entry outside the base changes. An edit of cn=config itself may not count. */
   public long configVersion() {
     return published.history().configVersion();
   }

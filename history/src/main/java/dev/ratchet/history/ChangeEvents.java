@@ -63,10 +63,22 @@ final class ChangeEvents {
         case Op.Delete delete when delete.author() != null ->
             found.put(op.id(), Event.Kind.DELETE, null, null, List.of());
         case Op.Undelete _ -> found.put(op.id(), Event.Kind.UNDELETE, null, null, List.of());
+        case Op.Modify modify when op.id() == EntryId.CONFIG -> found.noteCut(modify);
         default -> {}
       }
     }
     return found.events.values();
+  }
+
+  private void noteCut(Op.Modify modify) {
+    for (Edit edit : modify.edits()) {
+      if (edit instanceof Edit.Replace cut && cut.attribute().equals(Types.CHANGE_LOG_CUT.name())) {
+        ValueChange value =
+            new ValueChange(cut.attribute(), Form.REPLACED, List.of(), cut.values());
+        events.clear();
+        put(modify.id(), Event.Kind.CUT, null, null, List.of(value));
+      }
+    }
   }
 
   private void added(Op.Add add) {

@@ -37,7 +37,9 @@ public record Event(
      * An undo begins. Only cn=config has these, from format 6 on. The author's command has the
      * span.
      */
-    UNDO
+    UNDO,
+    /** A step of the change log, from format 6 on. No query or scan gives one. */
+    CUT
   }
 
   private static final List<Kind> KINDS = List.of(Kind.values());

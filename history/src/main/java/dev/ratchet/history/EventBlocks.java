@@ -6,6 +6,7 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.state.change.EntryId;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.rocksdb.RocksDBException;
@@ -73,6 +74,38 @@ final class EventBlocks {
               }
               return true;
             });
+  }
+
+  /** The same up to a USN, across these periods. A clock can go back, so they may interleave. */
+  static void readInOrder(
+      HistoryFiles files,
+      List<Integer> periods,
+      RunId origin,
+      long fromUsn,
+      long lastUsn,
+      Predicate<Event> visitor) {
+    record Start(int period, long usn) {}
+    PriorityQueue<Start> starts = new PriorityQueue<>(Comparator.comparingLong(Start::usn));
+    periods.forEach(period -> starts.add(new Start(period, fromUsn)));
+    boolean[] isWanted = {true};
+    while (isWanted[0] && starts.poll() instanceof Start start) {
+      read(
+          files,
+          start.period,
+          origin,
+          start.usn,
+          EntryId.NONE,
+          event -> {
+            long usn = event.stamp().originUsn();
+            if (usn > lastUsn) {
+              return false;
+            } else if (starts.peek() instanceof Start other && other.usn < usn) {
+              return !starts.add(new Start(start.period, usn));
+            }
+            isWanted[0] = visitor.test(event);
+            return isWanted[0];
+          });
+    }
   }
 
   /** Visits the period's events, run by run. */

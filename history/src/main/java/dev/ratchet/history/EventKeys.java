@@ -62,6 +62,10 @@ final class EventKeys {
     return new RunId(in.getLong(HEAD_BYTES), in.getLong(HEAD_BYTES + Long.BYTES));
   }
 
+  static long lastUsnOfEvents(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(HEAD_BYTES + 2 * Long.BYTES);
+  }
+
   /** It lies before the period's postings of that time, which is taken to be within the period. */
   static byte[] listing(int period, byte index, long id, long millis) {
     return ByteBuffer.allocate(LISTING_BYTES)

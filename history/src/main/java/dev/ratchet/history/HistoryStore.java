@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class HistoryStore implements AutoCloseable {
 
   private final HistoryFiles files;
   private final RecentPostings recent;
+  private final RunEnds ends;
   private final NavigableSet<Integer> periods = new ConcurrentSkipListSet<>();
   private final Map<RunId, RunCoverage> runs = new HashMap<>();
   private final Set<RunCoverage> unsaved = new HashSet<>();
@@ -74,6 +76,7 @@ public final class HistoryStore implements AutoCloseable {
 
   public HistoryStore(Path folder) throws IOException {
     files = new HistoryFiles(folder);
+    ends = new RunEnds(files);
     try {
       var _ = files.scan(STATE, RecentPostings.LOG, false, this::load);
       recent = new RecentPostings(files);
@@ -128,6 +131,7 @@ public final class HistoryStore implements AutoCloseable {
         stretch.addAll(ChangeEvents.of(change, provenance, schema, format));
       } else {
         completeFromMillis = Math.max(completeFromMillis, change.stamp().timeMillis());
+        run.expire(change.originUsn());
       }
     }
     bookmark = new Bookmark(lastUsn, changes.getLast().stamp());
@@ -168,11 +172,38 @@ public final class HistoryStore implements AutoCloseable {
           files,
           period,
           event -> {
-            if (event.stamp().timeMillis() >= sinceMillis) {
+            if (event.stamp().timeMillis() >= sinceMillis && event.kind() != Event.Kind.CUT) {
               visitor.accept(event);
             }
           });
     }
+  }
+
+  /** For each run, its last change that is recorded or known to be lacking. */
+  public synchronized Map<RunId, Long> heads() {
+    return runs.values().stream().collect(Collectors.toMap(run -> run.origin, RunCoverage::head));
+  }
+
+  /** It rises whenever events expire. */
+  public synchronized long completeFromMillis() {
+    return completeFromMillis;
+  }
+
+  /**
+   * Visits the events of a run's changes in (afterUsn, lastUsn] in order, until the visitor says
+   * false. Throws {@link MissingEvents} unless it has them all.
+   */
+  public synchronized void read(
+      RunId origin, long afterUsn, long lastUsn, Predicate<Event> visitor) {
+    requireSound();
+    if (afterUsn >= lastUsn) {
+      return;
+    }
+    Objects.requireNonNullElseGet(runs.get(origin), () -> new RunCoverage(origin))
+        .require(afterUsn, lastUsn);
+    List<Integer> holding =
+        periods.stream().filter(period -> ends.lastUsn(origin, period) > afterUsn).toList();
+    EventBlocks.readInOrder(files, holding, origin, afterUsn + 1, lastUsn, visitor);
   }
 
   private synchronized List<Posting> recent(Query query) {
@@ -221,6 +252,7 @@ public final class HistoryStore implements AutoCloseable {
     for (Hole hole : new ByteReader(wanted).list(Hole::read)) {
       if (runs.get(hole.origin()) instanceof RunCoverage run) {
         lacked.addAll(run.holes());
+        lacked.add(run.expired());
         for (Hole part : run.heldOf(hole)) {
           if (events.size() < SUPPLY_BYTES) {
             filled.add(copy(part, events));
@@ -304,6 +336,14 @@ public final class HistoryStore implements AutoCloseable {
       }
     }
     lacked.forEach(hole -> run(hole.origin()).date(hole));
+    for (Hole gone : lacked) {
+      if (gone.time().equals(RunCoverage.EXPIRED)) {
+        filled.stream()
+            .filter(hole -> hole.origin().equals(gone.origin()))
+            .flatMap(hole -> Stream.ofNullable(hole.within(0, gone.lastUsn())))
+            .forEach(part -> run(part.origin()).expire(part.lastUsn()));
+      }
+    }
     Stream.concat(filled.stream(), lacked.stream())
         .forEach(hole -> unsaved.add(run(hole.origin())));
     save(events);
@@ -330,9 +370,16 @@ public final class HistoryStore implements AutoCloseable {
       keptFromMillis = Math.max(keptFromMillis, Math.min(endMillis, nowMillis));
       completeFromMillis = Math.max(completeFromMillis, keptFromMillis);
       byte[] end = EventKeys.start(oldest + 1);
+      for (RunCoverage run : runs.values()) {
+        long usn = ends.read(run.origin, oldest);
+        if (usn > 0) {
+          run.expire(usn);
+          unsaved.add(run);
+        }
+      }
       files.write(batch -> {
         batch.deleteRange(EventKeys.start(oldest), end);
-        batch.put(STATE, state());
+        writeState(batch);
       });
       files.dropFilesBetween(EventKeys.start(0), end);
       sound = true;
@@ -365,15 +412,19 @@ public final class HistoryStore implements AutoCloseable {
     sound = false;
     files.write(batch -> {
       write(events, batch);
-      ByteWriter body = new ByteWriter();
-      for (RunCoverage run : unsaved) {
-        run.origin.write(body.clear().raw(STATE));
-        batch.put(body.toArray(), run.encode());
-      }
-      batch.put(STATE, state());
+      writeState(batch);
     });
-    unsaved.clear();
     sound = true;
+  }
+
+  private void writeState(WriteBatch batch) throws RocksDBException {
+    ByteWriter body = new ByteWriter();
+    for (RunCoverage run : unsaved) {
+      run.origin.write(body.clear().raw(STATE));
+      batch.put(body.toArray(), run.encode());
+    }
+    batch.put(STATE, state());
+    unsaved.clear();
   }
 
   private void requireSound() {
@@ -386,7 +437,7 @@ public final class HistoryStore implements AutoCloseable {
     List<Posting> ofEntries = new ArrayList<>();
     Map<Long, List<Posting>> ofAuthors = new HashMap<>();
     for (List<Event> stretch : events.all()) {
-      stretch.removeIf(event -> event.stamp().timeMillis() < keptFromMillis);
+      stretch.removeIf(this::expiresAtOnce);
       EventBlocks.write(stretch, batch);
       Stamp listed = null;
       int period = -1;
@@ -394,6 +445,10 @@ public final class HistoryStore implements AutoCloseable {
         if (EventBlocks.period(event) != period) {
           period = EventBlocks.period(event);
           periods.add(period);
+          ends.forget(event.stamp().origin(), period);
+        }
+        if (event.kind() == Event.Kind.CUT) {
+          continue;
         }
         ofEntries.add(Posting.of(event.entry(), event.stamp()));
         if (!event.stamp().equals(listed) && !event.author().isServer()) {
@@ -410,6 +465,14 @@ public final class HistoryStore implements AutoCloseable {
       Index.OF_AUTHOR.write(each.getKey(), each.getValue(), batch);
     }
     recent.add(ofEntries, keptFromMillis, batch);
+  }
+
+  private boolean expiresAtOnce(Event event) {
+    boolean isOld = event.stamp().timeMillis() < keptFromMillis;
+    if (isOld) {
+      run(event.stamp().origin()).expire(event.stamp().originUsn());
+    }
+    return isOld;
   }
 
   private byte[] state() {

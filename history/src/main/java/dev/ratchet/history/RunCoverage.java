@@ -12,10 +12,15 @@ import java.util.stream.Stream;
  * change names the one before it, so no hole goes unnoticed.
  */
 final class RunCoverage {
+  static final Gap EXPIRED = new Gap(Long.MAX_VALUE, Long.MAX_VALUE);
+
   final RunId origin;
   private long head;
   private long headMillis;
   private List<Hole> holes = List.of();
+
+  /** Changes up to this one may count as recorded though their events are gone. */
+  private long expiredUsn;
 
   RunCoverage(RunId origin) {
     this.origin = origin;
@@ -26,15 +31,43 @@ final class RunCoverage {
     run.head = in.varLong();
     run.headMillis = in.varLong();
     run.holes = in.list(Hole::read);
+    run.expiredUsn = in.hasMore() ? in.varLong() : 0;
     return run;
   }
 
   byte[] encode() {
-    return new ByteWriter().varLong(head).varLong(headMillis).list(holes, Hole::write).toArray();
+    return new ByteWriter()
+        .varLong(head)
+        .varLong(headMillis)
+        .list(holes, Hole::write)
+        .varLong(expiredUsn)
+        .toArray();
   }
 
   List<Hole> holes() {
     return holes;
+  }
+
+  long head() {
+    return head;
+  }
+
+  void expire(long usn) {
+    expiredUsn = Math.max(expiredUsn, usn);
+  }
+
+  /** For a supplier to list among its holes. Its time dates none of the taker's. */
+  Hole expired() {
+    return new Hole(origin, 0, expiredUsn, EXPIRED);
+  }
+
+  /** Throws unless it has the events of all changes in (afterUsn, lastUsn]. */
+  void require(long afterUsn, long lastUsn) {
+    if (afterUsn < expiredUsn
+        || lastUsn > head
+        || holes.stream().anyMatch(hole -> hole.within(afterUsn, lastUsn) != null)) {
+      throw new MissingEvents(afterUsn < expiredUsn);
+    }
   }
 
   boolean holds(long usn) {

@@ -241,6 +241,43 @@ class HistoryStoreTest {
     assertThat(whole.holds(change(1).stamp())).isFalse();
   }
 
+  @Test
+  void aRunIsReadInItsOwnOrderThoughItsClockGoesBackAndForth() {
+    long day = Duration.ofDays(1).toMillis();
+    behind.record(
+        LongStream.rangeClosed(1, 50)
+            .mapToObj(usn -> change(RUN, usn, START - usn / 2 % 3 * day, "description", 1))
+            .toList(),
+        50,
+        Schema.standard(),
+        Format.NEWEST);
+    assertThat(read(behind, 4, 45)).isEqualTo(LongStream.rangeClosed(5, 45).boxed().toList());
+  }
+
+  @Test
+  void aKeeperNeverTakesEventsThatItsSupplierHasLostForNone() throws IOException {
+    var _ = whole.expire(START + 3000 * MINUTE, Duration.ofMinutes(2000), Long.MAX_VALUE);
+    long kept = usns(whole, BY_JOB).getLast();
+    record(behind, 2990, 3000);
+    assertThatThrownBy(() -> read(behind, 2000, 3000))
+        .hasFieldOrPropertyWithValue("haveExpired", false);
+    var _ = fill();
+    behind.close();
+    behind = new HistoryStore(folder.resolve("behind"));
+
+    for (HistoryStore store : List.of(whole, behind)) {
+      assertThat(read(store, kept - 1, 3000)).hasSize((int) (3001 - kept));
+      assertThatThrownBy(() -> read(store, kept - 2, 3000))
+          .hasFieldOrPropertyWithValue("haveExpired", true);
+    }
+  }
+
+  private static List<Long> read(HistoryStore store, long afterUsn, long lastUsn) {
+    List<Long> usns = new ArrayList<>();
+    store.read(RUN, afterUsn, lastUsn, event -> usns.add(event.stamp().originUsn()));
+    return usns;
+  }
+
   private int fill() {
     int calls = 0;
     while (behind.wanted() instanceof byte[] wanted && behind.take(whole.supply(wanted))) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.changelog.LogSource;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.ldap.capacity.ClientMemory;
 import dev.ratchet.ldap.connection.Admission;
@@ -168,13 +169,25 @@ public final class LdapServer implements AutoCloseable {
   }
 
   /** The same. A read-only server has a relay. */
-  public synchronized void open(
+  public void open(
       Directory directory, Security security, ReplicaHandle replica, @Nullable Relay relay)
+      throws IOException {
+    open(directory, security, replica, relay, null);
+  }
+
+  /** The same. A full server has a change log. */
+  public synchronized void open(
+      Directory directory,
+      Security security,
+      ReplicaHandle replica,
+      @Nullable Relay relay,
+      @Nullable LogSource changeLog)
       throws IOException {
     Invariant.check(run == null, "the LDAP ports are opened once for each run");
     ServingRun next =
         new ServingRun(directory, security, replica, settings, certificates, metrics, memory);
     next.relayWith(relay);
+    next.serverEntries.changeLog = changeLog;
     run = next;
     next.limits = limits;
     // An idle connection has to be seen idle, or its next write would pass for an old one.

@@ -10,5 +10,7 @@ public enum Topic {
   HISTORY_QUERY,
   FOUNDING,
   /** From format 6: whether the server is ready, and neither full nor slow. */
-  TAKES_CLIENTS
+  TAKES_CLIENTS,
+  /** From format 6. */
+  CHANGE_LOG
 }

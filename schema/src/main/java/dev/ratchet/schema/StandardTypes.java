@@ -222,6 +222,7 @@ final class StandardTypes {
       ratchetOldPasswordPeriod R2.65 INTEGER = 1o
       ratchetIdleSince R2.66 TIME = 1o+
       ratchetPermit R2.82 OCTET_STRING = +r
+      ratchetChangeLogCut R2.90 OCTET_STRING = 1+r
       """;
 
   private StandardTypes() {}

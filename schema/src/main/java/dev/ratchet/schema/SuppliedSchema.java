@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The definitions that Active Directory's clients, wifi and one-time codes need. Unlike a built-in
- * one, each gives way to an administrator's definition of its name, and its values are stored under
- * that name. So data that was written under any other definition stays as it is. The tables have
- * the built-in ones' form.
+ * The definitions that Active Directory's clients, wifi, one-time codes and the change log need.
+ * Unlike a built-in one, each gives way to an administrator's definition of its name, and its
+ * values are stored under that name. So data that was written under any other definition stays as
+ * it is. The tables have the built-in ones' form.
  */
 final class SuppliedSchema {
   private static final String TYPE_TABLE =
@@ -31,6 +31,18 @@ final class SuppliedSchema {
       aNR M4.1208 DIRECTORY_STRING = 1*+r
       sambaNTPassword 1.3.6.1.4.1.7165.2.1.25 DIRECTORY_STRING = 1
       oathSecret 1.3.6.1.4.1.5427.1.389.4226.4.1 OCTET_STRING = 1
+      changelog N3.1.35 DN = 1+r
+      firstChangeNumber R2.91 INTEGER = 1o+r
+      lastChangeNumber R2.92 INTEGER = 1o+r
+      changeNumber N3.1.5 INTEGER = 1or
+      targetDN N3.1.6 DN = 1r
+      changeType N3.1.7 DIRECTORY_STRING = 1r
+      changes N3.1.8 OCTET_STRING = 1r
+      newRDN N3.1.9 DN = 1r
+      deleteOldRDN N3.1.10 BOOLEAN = 1r
+      newSuperior N3.1.11 DN = 1r
+      changeTime N3.1.77 TIME = 1or
+      targetEntryUUID R2.93 UUID = 1r
       """;
 
   /** They allow any attribute, since an export has hundreds that no table here lists. */
@@ -41,6 +53,7 @@ final class SuppliedSchema {
       group M5.8 top AUXILIARY - *
       contact M5.15 top AUXILIARY - *
       container M3.23 top AUXILIARY - *
+      changeLogEntry N3.2.1 top AUXILIARY - *
       """;
 
   private static final List<String> PERSONS = List.of("user", "computer", "contact");

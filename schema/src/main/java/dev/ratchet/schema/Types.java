@@ -51,6 +51,7 @@ public final class Types {
   public static final AttributeType BAR_MARK = StandardSchema.require("ratchetBarMark");
   public static final AttributeType UNBOUND_MEMBER = StandardSchema.require("ratchetUnboundMember");
   public static final AttributeType CODE_USE = StandardSchema.require("ratchetCodeUse");
+  public static final AttributeType CHANGE_LOG_CUT = StandardSchema.require("ratchetChangeLogCut");
   public static final AttributeType PERMIT = StandardSchema.require("ratchetPermit");
   public static final AttributeType SOURCE_KEY = StandardSchema.require("ratchetSourceKey");
   public static final AttributeType LAST_SIGN_IN = StandardSchema.require("ratchetLastSignIn");

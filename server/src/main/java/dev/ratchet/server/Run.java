@@ -495,7 +495,14 @@ final class Run implements Host {
   void openPorts() {
     Directory directory = directory();
     try {
-      server.ldap().open(directory, openSecurity(), handle().orElseThrow());
+      server
+          .ldap()
+          .open(
+              directory,
+              openSecurity(),
+              handle().orElseThrow(),
+              null,
+              HistoryPorts.changeLogOf(this));
     } catch (IOException e) {
       throw new ConfigException(Failures.describe(e));
     }

@@ -26,11 +26,14 @@ import dev.ratchet.state.change.Op;
 import dev.ratchet.state.change.Payload;
 import dev.ratchet.state.change.Provenance;
 import dev.ratchet.state.change.Provenance.Prior;
+import dev.ratchet.write.request.ServerWrite;
+import dev.ratchet.write.request.WriteResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +50,11 @@ final class FullDiskHistoryTest {
   /** A real server's run, but with a history of its own on a disk that has no room. */
   private record OnFullDisk(Server server, Config config, Path folder, PeerNetwork network)
       implements HistoryService.Ports {
+    @Override
+    public CompletableFuture<WriteResult> write(ServerWrite write) {
+      throw new UnsupportedOperationException();
+    }
+
     @Override
     public boolean diskHasRoom() {
       return false;

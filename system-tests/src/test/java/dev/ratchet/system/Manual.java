@@ -27,6 +27,7 @@ public final class Manual {
         Pattern.compile("(?s)\n(?:#|//) \\S*" + file + "\n(.*?)```")
             .matcher(
                 Files.readString(Programs.ROOT.resolve("docs/clients.md"))
+                    + Files.readString(Programs.ROOT.resolve("docs/change-log.md"))
                     + Files.readString(Programs.ROOT.resolve("docs/discovery.md"))
                     + Files.readString(Programs.ROOT.resolve("docs/kerberos-and-wifi.md"))
                     + Files.readString(Programs.ROOT.resolve("docs/certificates-and-tickets.md"))

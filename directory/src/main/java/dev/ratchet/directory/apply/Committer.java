@@ -237,7 +237,9 @@ final class Committer {
       }
     }
     for (long id : configuration) {
-      if (Ids.contains(ids, id)) {
+      // The change log edits cn=config itself, which configures nothing. A mount touches it for a
+      // new child.
+      if (Ids.contains(ids, id) && !(id == EntryId.CONFIG && changes.edits(id))) {
         return true;
       }
     }

@@ -294,6 +294,11 @@ final class EncodedChanges {
     }
   }
 
+  /** Whether an operation on the entry is more than an edit of its members. */
+  boolean edits(long id) {
+    return Ids.contains(otherwiseEdited.sorted(), id);
+  }
+
   /** The groups in which only members by reference change, in order. */
   long[] editedOnlyInMembers(long[] displaced) {
     if (membersEdited.size() == 0) {

@@ -33,13 +33,17 @@ public final class DisplacedNames {
     this.hash = hash;
   }
 
-  public static DisplacedNames of(Directory directory) {
+  /** With the orphans' container, if there is one. In order. */
+  public static long[] idsIn(Directory directory) {
     Tree tree = directory.published().tree();
     Ids ids = new Ids().addAll(tree.conflicted()).addAll(tree.derivedChildren(EntryId.BASE));
-    ids.addAll(tree.derivedChildren(EntryId.LOST_AND_FOUND));
+    return ids.addAll(tree.derivedChildren(EntryId.LOST_AND_FOUND)).sorted();
+  }
+
+  public static DisplacedNames of(Directory directory) {
     Ids rows = new Ids();
     int hash = 0;
-    for (long id : ids.sorted()) {
+    for (long id : idsIn(directory)) {
       if (directory.get(id) instanceof Entry entry) {
         UUID uuid = entry.uuid();
         String name = entry.dn().normalized();

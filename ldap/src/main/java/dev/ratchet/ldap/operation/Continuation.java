@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint what a later request must have too, if it is to go on with this one's matches
  */
 record Continuation(@Nullable Page page, @Nullable ListWindow window, int fingerprint) {
-  private static final Continuation NONE = new Continuation(null, null, 0);
+  static final Continuation NONE = new Continuation(null, null, 0);
 
   static Continuation of(LdapRequest request, Query query, Caller caller) throws LDAPException {
     Page page =

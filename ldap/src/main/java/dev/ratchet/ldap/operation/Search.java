@@ -12,6 +12,7 @@ import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.ldap.capacity.ClientMemory;
+import dev.ratchet.ldap.changelog.LogSearch;
 import dev.ratchet.ldap.feed.Feed;
 import dev.ratchet.ldap.message.Filters;
 import dev.ratchet.ldap.message.LdapReply;
@@ -76,6 +77,7 @@ public final class Search {
   private final boolean laterPage;
   private @Nullable Matches matches;
   private @Nullable Feed feed;
+  private @Nullable LogSearch log;
   private @Nullable EntryWriter writer;
   private ResultCode sortResult = ResultCode.SUCCESS;
   private Map<Attr, List<byte[]>> namesToFollow = Map.of();
@@ -107,7 +109,10 @@ public final class Search {
     this.audit =
         new SearchAudit(run.security.trail(caller, session.clientAddress()), request, query);
     access.leaving(audit.trail);
-    this.continuation = Continuation.of(request, query, caller);
+    this.continuation =
+        request.has(RequestControl.PAGING) && LogSearch.isInLog(run, query.baseDn())
+            ? Continuation.NONE
+            : Continuation.of(request, query, caller);
     this.dereference =
         request.control(RequestControl.DEREFERENCE) instanceof LdapRequest.Given control
             ? new Dereference(control, run.directory, access, run.memory)
@@ -173,6 +178,7 @@ public final class Search {
   /** For memory or, if it is a feed, for changes. */
   public boolean waits() {
     return (feed != null && !feed.hasWork())
+        || (log != null && log.waits())
         || (lacksMemory() && System.nanoTime() - lastWorkNanos < MEMORY_WAIT_NANOS);
   }
 
@@ -263,7 +269,7 @@ public final class Search {
   public boolean auditSoFar() {
     if (feed != null && feed.isPersisting()) {
       audit.ends(ResultCode.SUCCESS);
-    } else if (sentOnPage > 0 || feed != null) {
+    } else if (sentOnPage > 0 || feed != null || log != null) {
       audit.goesOn();
     }
     return request.audited;
@@ -315,6 +321,7 @@ public final class Search {
     heldBytes =
         request.weight()
             + (matches == null ? 0 : matches.heldBytes())
+            + (log == null ? 0 : compiledBytes + log.heldBytes())
             + (feed == null ? 0 : compiledBytes + feed.heldBytes());
   }
 
@@ -355,7 +362,9 @@ public final class Search {
           matches.expect(writer);
         }
       }
-      if (matches == null || continuation.pageSize() == 0) {
+      if (log != null) {
+        return quickOnly ? null : log.advance(out, deadline);
+      } else if (matches == null || continuation.pageSize() == 0) {
         return LdapReply.success();
       }
       return send(matches, writer, out, quickOnly, deadline);
@@ -397,6 +406,18 @@ public final class Search {
       com.unboundid.ldap.sdk.Filter given, Schema schema, EntryWriter writer, BerWriter out)
       throws LDAPException {
     Dn dn = query.baseDn();
+    if (LogSearch.takes(run, dn, query.scope(), writer.selection())) {
+      log = new LogSearch(run, request, query, given, writer);
+      audit.asks(log.filter());
+      if (request.control(RequestControl.SORT) instanceof LdapRequest.Given sort
+          && !LogSearch.isSortedAsAsked(sort.value())) {
+        refuseSort(
+            sort,
+            new LDAPException(
+                ResultCode.UNWILLING_TO_PERFORM, "the change log comes only by rising number"));
+      }
+      return null;
+    }
     Filter filter = Filter.compile(given, schema);
     if (dereference == null
         && !request.has(RequestControl.SORT)
@@ -533,11 +554,16 @@ public final class Search {
       if (e.getResultCode().equals(ResultCode.PROTOCOL_ERROR)) {
         throw e;
       }
-      sortResult = e.getResultCode();
-      if (control != null && control.critical()) {
-        throw new LDAPException(ResultCode.UNAVAILABLE_CRITICAL_EXTENSION, e.getMessage(), e);
-      }
+      refuseSort(control, e);
       return null;
+    }
+  }
+
+  private void refuseSort(LdapRequest.@Nullable Given control, LDAPException cause)
+      throws LDAPException {
+    sortResult = cause.getResultCode();
+    if (control != null && control.critical()) {
+      throw new LDAPException(ResultCode.UNAVAILABLE_CRITICAL_EXTENSION, cause.getMessage(), cause);
     }
   }
 

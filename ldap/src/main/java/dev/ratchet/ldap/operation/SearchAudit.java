@@ -41,6 +41,11 @@ final class SearchAudit {
     }
   }
 
+  /** For a search whose filter tests no entry of the directory. */
+  void asks(Filter given) {
+    filter = given;
+  }
+
   void continues(Matches earlier) {
     filter = earlier.filter();
     trail.continues(earlier.trail);

@@ -2,6 +2,10 @@ package dev.ratchet.ldap.results;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.changelog.Cut;
+import dev.ratchet.changelog.Cuts;
+import dev.ratchet.changelog.LogSource;
+import dev.ratchet.changelog.StoredCuts;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.ldap.message.Extensions;
 import dev.ratchet.ldap.message.RequestControl;
@@ -10,6 +14,7 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.Security;
+import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -28,12 +33,21 @@ public final class BuiltInEntries {
           "1.3.6.1.4.1.4203.1.5.4", // language tags
           "1.3.6.1.4.1.4203.1.5.5"); // language ranges
 
+  public static final Dn CHANGE_LOG = Dn.of("cn=changelog");
+
+  /** Set before the ports open, unless this is a read-only server. */
+  public volatile @Nullable LogSource changeLog;
+
   private final Directory directory;
   private final ReplicaHandle replica;
   private final Security security;
   private final boolean startTls;
   private volatile @Nullable Map<Attr, List<byte[]>> fixedRootAttributes;
   private volatile @Nullable Subschema subschema;
+
+  private volatile Numbers numbers = new Numbers(-1, 1, 0);
+
+  private record Numbers(long usn, long first, long last) {}
 
   private record Subschema(Schema schema, BuiltInEntry entry) {}
 
@@ -53,7 +67,22 @@ public final class BuiltInEntries {
     return dn.equals(Schema.ENTRY) ? subschema() : null;
   }
 
+  /** It has the numbers that the change log has given out so far, and asks it for no more. */
   private BuiltInEntry rootDse() {
+    Numbers known = numbers;
+    long usn = directory.appliedUsn();
+    if (known.usn < 0 || directory.mayHaveChanged(EntryId.CONFIG, known.usn)) {
+      Cut cut =
+          StoredCuts.latestIn(directory) instanceof Cuts.Latest latest
+              ? Cut.decode(latest.stored())
+              : null;
+      known = cut == null ? new Numbers(usn, 1, 0) : new Numbers(usn, cut.start(), cut.last());
+      numbers = known;
+    }
+    return rootDse(known.first, known.last);
+  }
+
+  public BuiltInEntry rootDse(long firstChange, long lastChange) {
     Map<Attr, List<byte[]>> fixed = fixedRootAttributes;
     if (fixed == null) {
       fixed = fixedRootAttributes();
@@ -63,6 +92,11 @@ public final class BuiltInEntries {
     long highestUsn = directory.clientUsn(directory.appliedUsn());
     put(attributes, "highestCommittedUSN", List.of(Long.toString(highestUsn)));
     put(attributes, "supportedSASLMechanisms", security.sasl().mechanisms());
+    if (changeLog != null) {
+      put(attributes, "changelog", List.of(CHANGE_LOG.toString()));
+      put(attributes, "firstChangeNumber", List.of(Long.toString(firstChange)));
+      put(attributes, "lastChangeNumber", List.of(Long.toString(lastChange)));
+    }
     return new BuiltInEntry(Dn.ROOT, attributes);
   }
 

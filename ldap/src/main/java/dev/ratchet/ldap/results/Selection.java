@@ -102,6 +102,11 @@ public final class Selection {
     return allOperational || Arrays.stream(named).anyMatch(each -> each.key().equals(attr.key()));
   }
 
+  /** Whether it names the attribute, which "*" and "+" do not. */
+  public boolean names(String attribute) {
+    return Arrays.stream(named).anyMatch(each -> each.key().equalsIgnoreCase(attribute));
+  }
+
   /** Whether it names the attribute with the option {@code ;binary}. */
   boolean asksForBinary(Attr stored) {
     for (Attr attr : named) {

@@ -99,6 +99,11 @@ public final class ReadTrail {
     tested.addAll(first.tested);
   }
 
+  /** Whether it can matter which entry an answer tells of. */
+  public boolean hasRules() {
+    return !rules.isEmpty();
+  }
+
   public boolean owesLine() {
     return owesLine;
   }

@@ -21,7 +21,7 @@ final class Secrets {
           ipanttrustauthincoming ipanttrustauthoutgoing ipatokenradiussecret ipaprivatekey \
           ipasecretkey krbextradata nssymmetrickey ds-cfg-symmetric-key ds-pta-cached-password oathtokenpin olcrootpw \
           ds-auth-totp-shared-secret unhashed#user#password ratchetpasswordtime ratchetkerberosstash \
-          ratchetsourcekey ratchetkeytab\
+          ratchetsourcekey ratchetkeytab ratchetchangelogcut\
           """
               .split(" ", 0));
 

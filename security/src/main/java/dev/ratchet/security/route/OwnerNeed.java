@@ -36,7 +36,9 @@ public enum OwnerNeed {
     List<Mod> asked = options.askedOf(write);
     if (LocalTerms.NEVER.equals(options.assertion())) {
       return NONE;
-    } else if (options.assertion() != null || !Counters.in(asked).isEmpty()) {
+    } else if (options.needsOwner()
+        || options.assertion() != null
+        || !Counters.in(asked).isEmpty()) {
       return ALWAYS;
     } else if (claimsUniqueValue(write, unique, schema)) {
       return IF_IN_REACH;

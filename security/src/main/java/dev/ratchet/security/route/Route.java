@@ -130,6 +130,7 @@ public final class Route implements AutoCloseable {
   CompletableFuture<WriteResult> makeHere(Caller caller, ServerWrite write, WriteOptions options) {
     return switch (write) {
       case ServerWrite.GraceUse use -> GraceSignIns.save(use, options, writer);
+      case ServerWrite.NextCut cut -> writer.write(cut.update(), options, new CutGuard(cut));
       case ServerWrite.Command command -> end.make(caller, command.update(), options);
     };
   }

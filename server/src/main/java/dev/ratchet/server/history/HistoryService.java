@@ -1,5 +1,6 @@
 package dev.ratchet.server.history;
 
+import dev.ratchet.changelog.LogSource;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.history.Gap;
 import dev.ratchet.history.History;
@@ -21,6 +22,8 @@ import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.Setting;
 import dev.ratchet.store.StoreClosedException;
+import dev.ratchet.write.request.ServerWrite;
+import dev.ratchet.write.request.WriteResult;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -80,6 +83,9 @@ public final class HistoryService implements AutoCloseable {
 
     boolean diskHasRoom();
 
+    /** Has the owner make it. */
+    CompletableFuture<WriteResult> write(ServerWrite write);
+
     /** Only for use within {@link #ask}. */
     Journal journal();
 
@@ -91,12 +97,14 @@ public final class HistoryService implements AutoCloseable {
   private final ScheduledExecutorService background =
       Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("history").daemon().factory());
   private final ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor();
+  private final LogService log;
   private volatile @Nullable Keeper keeper;
   private volatile boolean closed;
   private long fillAtNanos = System.nanoTime();
 
   public HistoryService(Ports run) {
     this.run = run;
+    log = new LogService(run, this, calls);
     run.network()
         .serve(
             Topic.HISTORY_SUPPLY,
@@ -130,6 +138,21 @@ public final class HistoryService implements AutoCloseable {
             });
     var _ =
         background.scheduleWithFixedDelay(work::attempt, 0, periodMillis, TimeUnit.MILLISECONDS);
+  }
+
+  public LogSource changeLog() {
+    return log;
+  }
+
+  /** It asks the replica nothing, if this server is known to be a keeper. */
+  Keeper openKeeper() {
+    return keeper instanceof Keeper own && !own.hasFailed() ? own : requireKeeper();
+  }
+
+  /** False if holes are left that no keeper in reach can fill. */
+  boolean fillBriefly(Keeper own) {
+    long deadline = System.nanoTime() + QUERY_WORK_NANOS;
+    return fill(own, () -> System.nanoTime() - deadline < 0);
   }
 
   /** The nearest first. */
@@ -305,14 +328,14 @@ public final class HistoryService implements AutoCloseable {
     return own.store.wanted() == null;
   }
 
-  private Optional<byte[]> call(ServerEntry other, Topic topic, byte[] request) {
+  Optional<byte[]> call(ServerEntry other, Topic topic, byte[] request) {
     return run.network()
         .call(other.address(), topic, request)
         .handle((answer, _) -> Optional.ofNullable(answer))
         .join();
   }
 
-  private boolean isSelf(ServerEntry server) {
+  boolean isSelf(ServerEntry server) {
     return server.address().equals(run.config().address());
   }
 
@@ -363,6 +386,7 @@ public final class HistoryService implements AutoCloseable {
     closed = true;
     background.shutdownNow();
     calls.shutdown();
+    log.close();
     synchronized (this) {
       try {
         closeStore();

@@ -29,6 +29,9 @@ public sealed interface ServerWrite {
 
   int GRACE_USE = 1;
 
+  /** From format 6. */
+  int NEXT_CUT = 2;
+
   ParsedWrite update();
 
   WriteOptions options();
@@ -42,6 +45,7 @@ public sealed interface ServerWrite {
       case COMMAND -> Command.read(in, directory);
       case GRACE_USE ->
           new GraceUse(in.fixed64(), Dn.of(in.text()), in.text(), in.fixed64(), in.fixed64());
+      case NEXT_CUT -> new NextCut(in.bytes(), in.bytes());
       default -> null;
     };
   }
@@ -65,6 +69,34 @@ public sealed interface ServerWrite {
     public byte[] encode() {
       ByteWriter out = new ByteWriter().unsignedByte(GRACE_USE).fixed64(account);
       return out.text(dn.toString()).text(time).fixed64(expiredAt).fixed64(limit).toArray();
+    }
+  }
+
+  /**
+   * Gives the change log its next cut.
+   *
+   * @param follows the {@link #digest} of the one that must still be the latest
+   */
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+  record NextCut(byte[] follows, byte[] cut) implements ServerWrite {
+    public static byte[] digest(byte @Nullable [] cut) {
+      return cut == null ? new byte[0] : Sha256.newDigest().digest(cut);
+    }
+
+    @Override
+    public ParsedWrite update() {
+      Mod next = new Mod(Mod.Kind.REPLACE, Types.CHANGE_LOG_CUT.attr(), List.of(cut));
+      return new ParsedWrite.Modify(Dn.of("cn=config"), List.of(next));
+    }
+
+    @Override
+    public WriteOptions options() {
+      return WriteOptions.NONE.needingOwner();
+    }
+
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().unsignedByte(NEXT_CUT).bytes(follows).bytes(cut).toArray();
     }
   }
 

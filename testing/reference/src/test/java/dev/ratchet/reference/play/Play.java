@@ -22,6 +22,7 @@ import dev.ratchet.reference.model.Tree;
 import dev.ratchet.reference.model.View;
 import dev.ratchet.reference.route.Accounts;
 import dev.ratchet.reference.route.Archives;
+import dev.ratchet.reference.route.ChangeLogs;
 import dev.ratchet.reference.route.Exports;
 import dev.ratchet.reference.route.Feeds;
 import dev.ratchet.reference.route.Filters;
@@ -101,6 +102,7 @@ final class Play implements AutoCloseable {
             new Sessions(),
             new Accounts(),
             new Histories(folder),
+            new ChangeLogs(folder),
             new Archives(founding, folder, servers.values()),
             new ReadOnlyCopy(new Server(founding.copyTo(folder.resolve("copy")), 8)));
   }

@@ -162,7 +162,7 @@ public final class Rescues {
         server.security(), server.security().operator(), Requester.STEADFAST, "kim@desk");
   }
 
-  private record Kept(HistoryStore store, Server server) implements History {
+  record Kept(HistoryStore store, Server server) implements History {
     @Override
     public synchronized void catchUp() {
       Histories.record(store, server);

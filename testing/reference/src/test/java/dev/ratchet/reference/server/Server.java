@@ -2,6 +2,7 @@ package dev.ratchet.reference.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.changelog.LogSource;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.fixture.Blocks;
@@ -57,6 +58,9 @@ public final class Server implements AutoCloseable {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
+  /** The route that reads the change log supplies it. */
+  public volatile LogSource changeLog;
+
   private final Path store;
   private final int number;
   private final LdapServer ldap =
@@ -92,7 +96,8 @@ public final class Server implements AutoCloseable {
     byte[] password = Founding.ADMIN_PASSWORD.getBytes(UTF_8);
     administrator =
         security.bind("cn=admin," + Tree.BASE_DN, password, "127.0.0.1").join().caller();
-    ldap.open(directory, security, core);
+    ldap.open(
+        directory, security, core, null, (from, to, count) -> changeLog.read(from, to, count));
   }
 
   public Path auditLog() {

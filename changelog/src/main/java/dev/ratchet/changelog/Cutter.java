@@ -1,0 +1,421 @@
+package dev.ratchet.changelog;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.entry.ShownEnds;
+import dev.ratchet.directory.recycle.Tombstone;
+import dev.ratchet.history.Event;
+import dev.ratchet.history.EventText;
+import dev.ratchet.history.History;
+import dev.ratchet.history.HistoryStore;
+import dev.ratchet.history.ValueChange;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
+import dev.ratchet.state.change.Name;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the items of one cut. It plays the events on an imagined copy, compares what they touch
+ * with the directory, and adds a record for each <em>outcome</em> that no event tells.
+ */
+final class Cutter {
+  /** Beyond this many, reading the whole directory again is the lesser load. */
+  private static final int MAX_ITEMS = 200_000;
+
+  private final Directory directory;
+  private final HistoryStore store;
+  private final Frontier before;
+  private final Frontier after;
+  private final Backlog backlog;
+  private final long nowMillis;
+  private final Places places;
+  private final Values values;
+  private final Beliefs beliefs;
+  private final Set<Long> displaced;
+  private final List<Item> items = new ArrayList<>();
+
+  /** The name under which the copy has last heard of each entry. */
+  private final Map<Long, LogRecord.Where> told = new HashMap<>();
+
+  /** The entries that values may have named, and that have moved, gone or come back. */
+  private final Set<Long> moved = new LinkedHashSet<>();
+
+  private final Set<Long> renamed = new LinkedHashSet<>();
+
+  /** Those whose winning rename has been played. */
+  private final Set<Long> named = new HashSet<>();
+
+  Cutter(
+      Directory directory,
+      History history,
+      HistoryStore store,
+      Frontier before,
+      Backlog backlog,
+      long nowMillis) {
+    this.directory = directory;
+    this.store = store;
+    this.before = before;
+    this.backlog = backlog;
+    this.nowMillis = nowMillis;
+    after = before.plus(new Frontier(backlog.heads(), Map.of(), Set.of()));
+    places = new Places(directory, history, before, after);
+    values = new Values(directory, places, new EventText(directory));
+    beliefs = new Beliefs(directory.schema());
+    displaced = places.displaced();
+  }
+
+  /** Its frontier is a step. */
+  Cut.Body make() {
+    Set<Long> placed = new LinkedHashSet<>();
+    backlog.events().stream()
+        .filter(event -> event.kind() != Event.Kind.MODIFY)
+        .forEach(event -> placed.add(event.entry()));
+    // A loser leaves its name before the winner comes, and an orphan before its parent goes.
+    displaced.stream().filter(id -> !placed.contains(id)).forEach(this::settle);
+    for (int from = 0, to; from < backlog.events().size(); from = to) {
+      Stamp change = backlog.events().get(from).stamp();
+      to = from + 1;
+      while (to < backlog.events().size() && backlog.events().get(to).stamp().equals(change)) {
+        to++;
+      }
+      inTreeOrder(backlog.events().subList(from, to)).forEach(this::play);
+    }
+    placed.addAll(displaced);
+    placed.addAll(before.exceptions().keySet());
+    placed.stream()
+        .sorted(Comparator.comparing(id -> id == EntryId.LOST_AND_FOUND))
+        .forEach(this::settle);
+    carryDescendants();
+    doubtReferrers();
+    correctValues();
+    return new Cut.Body(places.exceptionsAmong(placed, backlog.heads()), items);
+  }
+
+  /** Children are deleted before their parents, and come back after them. */
+  private List<Event> inTreeOrder(List<Event> ofOneChange) {
+    return ofOneChange.size() == 1
+        ? ofOneChange
+        : ofOneChange.stream()
+            .sorted(
+                Comparator.comparingInt(event -> {
+                  int depth = places.dn(event.entry()) instanceof Dn dn ? dn.size() : 0;
+                  return event.kind() == Event.Kind.DELETE ? -depth : depth;
+                }))
+            .toList();
+  }
+
+  private void play(Event event) {
+    long id = event.entry();
+    long millis = event.stamp().timeMillis();
+    if (id == EntryId.SCHEMA && event.values().stream().anyMatch(Cutter::redefinesAttributes)) {
+      throw new Unlistable("an attribute's definition has changed");
+    }
+    switch (event.kind()) {
+      case ADD -> {
+        places.put(id, standingFor(id, Objects.requireNonNull(event.newName())));
+        edit(LogRecord.Kind.ADD, event);
+      }
+      case MODIFY -> edit(LogRecord.Kind.MODIFY, event);
+      case RENAME -> rename(event);
+      case DELETE -> {
+        // The directory counts a large tree as deleted before each entry's event has come.
+        if (places.of(id).live() || !places.changed().contains(id)) {
+          delete(id, millis);
+        }
+      }
+      case UNDELETE -> {
+        if (liveOrDeleted(id) instanceof Entry entry) {
+          Standing back = places.of(id).living(true);
+          add(entry, event.newName() instanceof Name name ? standingFor(id, name) : back, millis);
+        }
+      }
+      case MEMBERSHIP, UNDO, CUT -> {}
+    }
+  }
+
+  private static boolean redefinesAttributes(ValueChange change) {
+    return change.attribute().equalsIgnoreCase("attributeTypes");
+  }
+
+  /** A name that a conflict has taken from it never shows. */
+  private Standing standingFor(long id, Name given) {
+    return displaced.contains(id)
+            && directory.get(id) instanceof Entry entry
+            && entry.name().equals(given)
+        ? Standing.shown(entry)
+        : Standing.of(given, true);
+  }
+
+  private void edit(LogRecord.Kind kind, Event event) {
+    long id = event.entry();
+    if (!places.has(id)) {
+      return;
+    } else if (kind == LogRecord.Kind.ADD) {
+      beliefs.add(id, List.of());
+    }
+    List<LogEdit> own = new ArrayList<>();
+    for (ValueChange change : event.values()) {
+      AttributeType type = directory.schema().attr(change.attribute()).type();
+      if (LogEdit.covers(type)) {
+        boolean shows = Values.needShowing(type, change);
+        Function<byte[], LogEdit.Value> shown =
+            shows ? value -> values.ofStored(type, value) : LogEdit.Value::plain;
+        List<LogEdit> edits = LogEdit.of(change, shown);
+        beliefs.take(id, edits);
+        own.addAll(shows ? edits : List.of());
+        // They changed nothing where they were made, but may beat another server's edits.
+        Stream.concat(change.addedAgain().stream(), change.removedAgain().stream())
+            .forEach(value -> beliefs.of(id, change.attribute()).doubt(shown.apply(value)));
+        if (type.equals(Types.MEMBER_END)) {
+          doubtMembers(id, change);
+        }
+      }
+    }
+    Stamp stamp = event.stamp();
+    LogRecord record = record(kind, id, stamp.timeMillis(), null, own);
+    push(new Item(record, stamp.origin(), stamp.originUsn()));
+  }
+
+  /** An end that comes or goes can take a member with it, or bring one back. */
+  private void doubtMembers(long group, ValueChange ends) {
+    ShownEnds shown = new ShownEnds(new EntryFinder(directory.published()));
+    Stream.concat(ends.before().stream(), ends.after().stream())
+        .flatMap(end -> Stream.ofNullable(shown.whose(end)))
+        .flatMap(uuid -> Stream.ofNullable(directory.get(uuid)))
+        .forEach(member -> {
+          for (MemberKind kind : MemberKind.OF_ENTRIES) {
+            if (member.state().link(group, kind) != null
+                && places.dn(member.id()) instanceof Dn dn) {
+              beliefs.of(group, kind.attribute()).doubt(Values.of(dn, member.id()));
+            }
+          }
+        });
+    beliefs.of(group, Types.MEMBER_END.attr()).doubt();
+  }
+
+  private void rename(Event event) {
+    long id = event.entry();
+    Stamp winner = places.state(id).nameStamp();
+    Standing from = places.of(id);
+    Name name = Objects.requireNonNull(event.newName());
+    Standing to = standingFor(id, name);
+    boolean loses = before.covers(winner) || named.contains(id);
+    if (winner.origin().equals(event.stamp().origin())
+        && winner.originUsn() == event.stamp().originUsn()) {
+      named.add(id);
+    }
+    if (!loses && places.has(id)) {
+      boolean removes = event.values().stream().anyMatch(change -> !change.before().isEmpty());
+      move(id, to, removes, event.stamp().timeMillis());
+    } else if (!loses) {
+      places.put(id, to.living(from.live()));
+      renamed.add(id);
+    }
+    boolean isPlain =
+        !loses
+            && to.equals(Standing.of(name, true))
+            && from.equals(Standing.of(Objects.requireNonNull(event.oldName()), true));
+    if (!isPlain) {
+      event.values().forEach(change -> beliefs.of(id, change.attribute()).doubt());
+      doubtNaming(id, from, to);
+    }
+  }
+
+  private void move(long id, Standing to, boolean removesValues, long millis) {
+    Standing from = places.of(id);
+    LogRecord.Where old = where(id);
+    places.put(id, to);
+    if (places.dn(id) == null) {
+      places.put(id, from);
+      delete(id, millis);
+      places.put(id, to);
+      return;
+    }
+    LogRecord.Kind kind =
+        removesValues ? LogRecord.Kind.RENAME : LogRecord.Kind.RENAME_KEEPING_VALUES;
+    push(Item.whole(record(kind, id, millis, old, List.of())));
+    name(id, from, removesValues ? LogEdit.Verb.DELETE : LogEdit.Verb.ADD);
+    name(id, to, LogEdit.Verb.ADD);
+    moved.add(id);
+    renamed.add(id);
+  }
+
+  private void name(long id, Standing at, LogEdit.Verb verb) {
+    for (Rdn.Ava ava : Rdn.of(at.rdn()).avas()) {
+      beliefs.take(
+          id,
+          List.of(new LogEdit(verb, ava.type().name(), List.of(LogEdit.Value.plain(ava.value())))));
+    }
+  }
+
+  private void doubtNaming(long id, Standing from, Standing to) {
+    Stream.of(from, to)
+        .filter(at -> !at.rdn().isEmpty())
+        .flatMap(at -> Rdn.of(at.rdn()).avas().stream())
+        .forEach(ava -> beliefs.of(id, ava.type().name()).doubt());
+  }
+
+  private void delete(long id, long millis) {
+    // Nothing tells where a purged entry lay.
+    var _ = places.uuid(id);
+    if (places.dn(id) != null) {
+      push(Item.whole(record(LogRecord.Kind.DELETE, id, millis, null, List.of())));
+      moved.add(id);
+    }
+    places.put(id, places.of(id).living(false));
+  }
+
+  private void add(Entry entry, Standing at, long millis) {
+    long id = entry.id();
+    if (!places.of(id).living(true).equals(at)) {
+      renamed.add(id);
+    }
+    places.put(id, at);
+    if (places.has(id)) {
+      List<LogEdit> edits = values.of(entry);
+      push(Item.whole(record(LogRecord.Kind.ADD, id, millis, null, edits)));
+      beliefs.add(id, edits);
+      moved.add(id);
+    }
+  }
+
+  private @Nullable Entry liveOrDeleted(long id) {
+    return directory.getEvenIfHidden(id) instanceof Entry live
+        ? live
+        : Tombstone.of(directory, id) instanceof Tombstone kept ? kept.asItWas() : null;
+  }
+
+  /** Puts the entry where the directory shows it, unless a later cut will. */
+  private void settle(long id) {
+    Entry entry = directory.getEvenIfHidden(id);
+    if (places.movesLater(id) || (entry != null && !places.state(id).live())) {
+      return;
+    }
+    Standing from = places.of(id);
+    if (entry == null) {
+      // It may have been deleted only since its state was read.
+      if (from.live() && (id == EntryId.LOST_AND_FOUND || !places.state(id).live())) {
+        delete(id, nowMillis);
+      }
+    } else if (!from.equals(Standing.shown(entry))) {
+      Standing to = Standing.shown(entry);
+      if (places.has(id)) {
+        move(id, to, true, nowMillis);
+        doubtNaming(id, from, to);
+      } else {
+        add(entry, to, nowMillis);
+      }
+    }
+  }
+
+  /** A consumer that goes by entryUUID must hear of each new name. */
+  private void carryDescendants() {
+    Set<Long> below = new LinkedHashSet<>();
+    ArrayDeque<Long> parents = new ArrayDeque<>(renamed);
+    while (parents.poll() instanceof Long parent) {
+      for (long child : directory.children(parent, MAX_ITEMS + 1)) {
+        if (below.add(child)) {
+          parents.add(child);
+        }
+      }
+      requireFew(below.size());
+    }
+    if (renamed.stream().anyMatch(places::isContainer)) {
+      below.addAll(places.changed());
+      // The copy may have them below a renamed entry, though the directory no longer does.
+      store
+          .heads()
+          .forEach((run, head) ->
+              store.read(
+                  run,
+                  after.head(run),
+                  head,
+                  event -> {
+                    if (event.kind() == Event.Kind.RENAME || event.kind() == Event.Kind.DELETE) {
+                      below.add(event.entry());
+                    }
+                    return true;
+                  }));
+    }
+    for (long id : below) {
+      LogRecord.Where known =
+          told.containsKey(id) || !(places.initialDn(id) instanceof Dn dn)
+              ? told.get(id)
+              : new LogRecord.Where(dn.toString(), places.initial(id).parent());
+      if (places.has(id) && known != null && !known.equals(where(id))) {
+        push(
+            Item.whole(
+                record(LogRecord.Kind.RENAME_KEEPING_VALUES, id, nowMillis, known, List.of())));
+        moved.add(id);
+      } else if (places.has(id) && places.isAtOrBelow(id, renamed)) {
+        moved.add(id);
+      }
+    }
+  }
+
+  private void doubtReferrers() {
+    moved.addAll(renamed);
+    Set<Long> added = new HashSet<>(places.changed());
+    added.removeIf(id -> moved.contains(id) || !places.has(id));
+    new Referrers(directory, places, beliefs, before).doubt(added, moved);
+  }
+
+  private void correctValues() {
+    for (long id : beliefs.entries()) {
+      if (places.has(id) && directory.getEvenIfHidden(id) instanceof Entry entry) {
+        List<LogEdit> edits = beliefs.corrections(entry, values, after);
+        if (!edits.isEmpty()) {
+          push(Item.whole(record(LogRecord.Kind.MODIFY, id, nowMillis, null, edits)));
+        }
+      }
+    }
+  }
+
+  private LogRecord record(
+      LogRecord.Kind kind,
+      long id,
+      long millis,
+      LogRecord.@Nullable Where former,
+      List<LogEdit> edits) {
+    if (kind != LogRecord.Kind.MODIFY) {
+      told.put(id, where(id));
+    }
+    return former == null
+        ? new LogRecord(kind, id, places.uuid(id), millis, where(id), null, edits)
+        : new LogRecord(kind, id, places.uuid(id), millis, former, where(id), edits);
+  }
+
+  private LogRecord.Where where(long id) {
+    return new LogRecord.Where(
+        Objects.requireNonNull(places.dn(id)).toString(), places.of(id).parent());
+  }
+
+  private void push(Item item) {
+    items.add(item);
+    requireFew(items.size());
+  }
+
+  private static void requireFew(int count) {
+    if (count > MAX_ITEMS) {
+      throw new Unlistable("one change has reached over " + MAX_ITEMS + " entries", true);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.ratchet.changelog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Attribute;
+import dev.ratchet.directory.entry.BoundName;
+import dev.ratchet.directory.entry.BoundUrls;
+import dev.ratchet.directory.entry.DerivedAttributes;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.UidValue;
+import dev.ratchet.history.EventText;
+import dev.ratchet.history.ValueChange;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.MemberKind;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Shows values with the names that a consumer's copy has for their entries. */
+record Values(Directory directory, Places places, EventText text) {
+  /** Whether the history's form of these values is not the one that clients see. */
+  static boolean needShowing(AttributeType type, ValueChange change) {
+    return type.holdsNames()
+        || type.equals(BoundUrls.ATTR.type())
+        || change.after().stream().anyMatch(value -> BoundName.idIn(value) != EntryId.NONE)
+        || change.before().stream().anyMatch(value -> BoundName.idIn(value) != EntryId.NONE);
+  }
+
+  LogEdit.Value ofStored(AttributeType type, byte[] stored) {
+    long id = text.entryIn(type, stored);
+    return id != EntryId.NONE && !hasUid(type, stored) && places.dn(id) instanceof Dn dn
+        ? of(dn, id)
+        : new LogEdit.Value(text.shown(type, stored), id);
+  }
+
+  static LogEdit.Value of(Dn dn, long id) {
+    return new LogEdit.Value(dn.toString().getBytes(UTF_8), id);
+  }
+
+  static boolean hasUid(AttributeType type, byte[] value) {
+    return type.equals(Types.UNIQUE_MEMBER) && UidValue.of(MemberKind.UNIQUE_MEMBER, value) != null;
+  }
+
+  /** Those that the entry has now. */
+  List<LogEdit.Value> of(Entry entry, Attr attr) {
+    Attribute held =
+        DerivedAttributes.memberKind(attr) == null
+            ? entry.storedAttribute(attr)
+            : entry.attribute(attr);
+    return held == null
+        ? List.of()
+        : held.values().stream().map(value -> ofShown(attr.type(), value)).toList();
+  }
+
+  /** All of the entry that the log covers. */
+  List<LogEdit> of(Entry entry) {
+    return attributesOf(entry).stream()
+        .map(attr -> new LogEdit(LogEdit.Verb.REPLACE, attr.name(), of(entry, attr)))
+        .filter(edit -> !edit.values().isEmpty())
+        .toList();
+  }
+
+  static List<Attr> attributesOf(Entry entry) {
+    return Stream.concat(
+            entry.attributes().stream().map(Attribute::attr),
+            entry.derived().stream().filter(attr -> DerivedAttributes.memberKind(attr) != null))
+        .filter(attr -> LogEdit.covers(attr.type()))
+        .toList();
+  }
+
+  /** The entry that a shown value names now. */
+  @Nullable Entry named(AttributeType type, byte[] shown) {
+    return type.holdsNames()
+            && !type.operational()
+            && Dn.parseOrNull(UidValue.nameIn(MemberKind.UNIQUE_MEMBER, shown)) instanceof Dn dn
+            && !dn.isRoot()
+        ? directory.get(dn)
+        : null;
+  }
+
+  private LogEdit.Value ofShown(AttributeType type, byte[] shown) {
+    if (!(named(type, shown) instanceof Entry entry)) {
+      return LogEdit.Value.plain(shown);
+    }
+    return !hasUid(type, shown)
+            && places.dn(entry.id()) instanceof Dn dn
+            && !dn.toString().equals(entry.dn().toString())
+        ? of(dn, entry.id())
+        : new LogEdit.Value(shown, entry.id());
+  }
+}

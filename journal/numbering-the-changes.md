@@ -1,0 +1,73 @@
+# Numbers that mean one change on every server
+
+## The problem
+
+Apache Syncope's connector stopped with "Unable to locate the replication change log". It keeps one integer, and asks whichever server its balancer picks for the next hundred. A USN cannot be that integer: each server has its own, and a revert uses them again.
+
+Reading the connector gave three more demands. It takes an empty block for the end, so numbers must be dense, even those that a caller may not see. It keeps them in 32 bits. And it looks each entry up on the server that it asked, and passes over one that is not there yet.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Each server numbers its own journal, as 389 Directory Server does | Ties the connector to one server, and skips changes after a revert. |
+| The owner numbers every write | A trip to the owner for each write, and none in a site that is cut off. |
+| The owner writes whole records into the directory | A second store of every value on all servers, with tombstones, in backups. |
+| Number the entries that the feed reports, and read their values at the time of the search | The least code. But `changes` would differ from day to day, writes would merge, and each edit of a large group would list it whole. The feed's baseline is also one server's USN, so a new publisher would send everything since the import. |
+| Publish only cuts of the vector, and have each server derive the records between two | The smallest. But a record needs the names of its time, and what the conflicts did. Those depend on a state that no server keeps, so two servers would derive different records. |
+| **Cuts that list their records, and leave the values in the history** | Chosen. |
+
+## The design
+
+A *cut* says how far each run is numbered, and has an item for each number. An item has the entry, its name at that point, and the (run, USN) of the event that has its values. Only values that name entries, and outcomes, are in the cut itself.
+
+**Where cuts are kept.** The latest is one attribute of `cn=config`, and the earlier ones are that attribute's history. So they need no store, expiry or repair of their own, and a backup has the last number. Each links to a logarithmic number of earlier ones.
+
+**Who writes them.** Any keeper of the history, by a compare-and-set at the owner. We first meant the owner to publish, but it may keep no history, and a publisher needs no office if only one cut can follow another. An owner that is reverted, cloned or replaced is then the [old problem](one-owner.md): a conditional write shows only once most voters hold it. The owner shows all that the keeper did before it writes, so a cut never names a change that could be lost without it.
+
+**When.** Only when a reader asks beyond the last number, and for ten minutes after. The price is that the publisher's directory may be days ahead of the cut that it makes.
+
+**An exact copy.** `Cutter` plays the events on an imagined copy, compares what they touched with the directory, and adds a record for each difference. So it knows no rule of merging. It leaves a difference alone if a change beyond the cut explains it, since that change gets a cut too. Where the copy has an entry is worked out from stamps and the history. The exceptions, such as a conflict's loser, travel in the cuts.
+
+**Layers and servers without a history.** A keeper that has mounted layers has holes, and publishes nothing until another has filled them. Other servers ask the nearest keeper, and wait until they show what it showed. If three rounds of all keepers find the hole everywhere, the log begins again.
+
+**Never skipping.** The history counted expired changes as recorded, which was enough for its gaps by time. A late event can expire before an earlier one, so each run now has the USN up to which its events may be gone, and suppliers pass that on. A log that begins again leaves out one number, which stops even a consumer that had read everything. A number beyond the last fails only after a new cut has proved that this server is not just behind.
+
+**After a whole restore** nobody knows how many numbers were given out. A bound by time and rate would be exact, but at 10,000 a second a backup of three days would pass 2^31. So the log jumps by 100 to 400 million, at random, and the manual gives the limit.
+
+**Rights** are applied by the server that is asked. A record must pass by its entry as it is now, and by its names.
+
+## What we got wrong
+
+- We meant to give the entries below a renamed one a `modrdn` under their new name, which a tree can replay. The real connector cannot use `entryUUID` for a delete, so it goes by DN and needs the old one.
+- The model found three kinds of value that no index lists by entry: those below a deleted entry, those that pass to its namesake, and imported text that does so under a former name. A unit that moves or goes now costs a pass over the indexes of names.
+- A hidden unit's old name showed once the unit was renamed, since rules follow entries and we judged by name. Items now carry the parent's ID.
+- Each cut counted as a change of the configuration. Every server read its rules again, and every source reviewed all passwords of its read-only servers. Only the children of `cn=config` count now.
+- We began the log again only when a definition was removed. Swapping an attribute's two names removes none, and changes what entries show.
+
+## Measured
+
+Three servers, the load and the consumer shared three cores of a busy host, with 100,000 entries and `bench shift`'s writes. The servers were still compiling. This was before keepers went on unasked, and before cuts stopped counting as configuration.
+
+| | |
+|---|---|
+| From a write's answer until another server's log had it, at 1,000 writes a second | 0.01 to 0.80 s, in 49 tries |
+| Reading 89,609 records with `ldapsearch`, four times | 38,000, 41,000, 49,000 and 50,000 a second |
+| The same on four servers | 27,000 to 35,000 |
+| Numbering that backlog | 16,000 a second, and 10,000 on four servers |
+| A cut's bytes for each number | 38, with cuts of about 600 |
+| All servers' CPU seconds for 10 s of writes, unread and read in turn | 30.6 and 29.5, 26.5 and 28.0, 23.9 and 24.0 |
+| The writes' median in the same runs, in ms | 17 and 23, 11 and 22, 6 and 9 |
+
+The consumer's own work is in those medians, since it shared the cores. At 3,000 writes a second, four servers overloaded the three cores with or without a reader. Writes then took over 10 s, and the log up to 11 s more. So the 2 s are not shown at the brief's rate.
+
+Five servers in two sites took 4,970 writes on 100 names, through a partition, four reverts, a clone and a pause, while two readers went from server to server. Each of 7,986 numbers read the same everywhere, and the copy that the records gave was exact. In 73 records the DN was not the last that the copy had been told, so a consumer should go by `entryUUID`. Of 40 polls, 16 took over 2 s. A second run, on the final code and with two reverts, was exact in 6,584 numbers, and 10 of 59 polls took over 2 s. We did not note which fault each had met. Once that cluster was quiet, a write could be read on another server within 0.23 s, in 12 tries.
+
+## What is left
+
+- Numbering a backlog takes one thread, and half of that reads each entry's state.
+- A new attribute stops every consumer, as it does the feed's, though most new ones change no entry.
+- A change of the read rules cannot stop one caller, since all share the numbers.
+- In the model a list stands in for the owner, and only the administrator reads.

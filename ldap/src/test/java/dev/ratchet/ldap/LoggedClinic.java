@@ -1,0 +1,104 @@
+package dev.ratchet.ldap;
+
+import dev.ratchet.changelog.Cuts;
+import dev.ratchet.changelog.LogReader;
+import dev.ratchet.changelog.LogSource;
+import dev.ratchet.changelog.Publisher;
+import dev.ratchet.changelog.Slice;
+import dev.ratchet.changelog.StoredCuts;
+import dev.ratchet.history.Event;
+import dev.ratchet.history.History;
+import dev.ratchet.history.HistoryStore;
+import dev.ratchet.history.Page;
+import dev.ratchet.history.Query;
+import dev.ratchet.model.Change;
+import dev.ratchet.model.Stamp;
+import dev.ratchet.write.Pauses;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/** A clinic whose server keeps the history and the change log itself. */
+final class LoggedClinic implements History, LogSource, AutoCloseable {
+  final Clinic clinic;
+  final HistoryStore store;
+  final Cuts cuts;
+  volatile Publisher publisher;
+  volatile int eventsACut = 1000;
+
+  private final List<Change> journal = new CopyOnWriteArrayList<>();
+  private final LogReader reader;
+
+  LoggedClinic(Path home) throws Exception {
+    // No jump of the cluster's time seems a freeze.
+    Instant later = Instant.now().plus(Duration.ofDays(365));
+    clinic = new Clinic(home, new Pauses(InstantSource.fixed(later), () -> 0));
+    store = new HistoryStore(home.resolve("history"));
+    clinic.replica.journaled = clinic.replica.journaled.andThen((_, change) -> journal.add(change));
+    cuts =
+        new StoredCuts(
+            clinic.directory,
+            store,
+            write -> clinic.security.route().submit(clinic.security.operator(), write));
+    reader = new LogReader(cuts, store);
+    publisher = publisherOn(1);
+    clinic.server.dropClients();
+    clinic.server.open(clinic.directory, clinic.security, clinic.replica, null, this);
+  }
+
+  Publisher publisherOn(long timeline) {
+    return new Publisher(clinic.directory, this, store, cuts, timeline, false);
+  }
+
+  @Override
+  public synchronized CompletableFuture<Slice> read(long from, long to, int count) {
+    Publisher.Result result;
+    do {
+      result =
+          publisher.publish(eventsACut, Publisher.Leave.TO_GIVE_UP, clinic.replica.timeMillis());
+    } while (result == Publisher.Result.MORE);
+    catchUp();
+    return CompletableFuture.completedFuture(
+        reader.read(publisher.current(), from, to, count, Slice.Status.FRESH));
+  }
+
+  @Override
+  public synchronized void catchUp() {
+    int shown = (int) clinic.directory.appliedUsn();
+    int recorded = (int) store.bookmark().usn();
+    if (recorded < shown) {
+      store.record(
+          List.copyOf(journal).subList(recorded, shown),
+          shown,
+          clinic.directory.schema(),
+          clinic.replica.format());
+    }
+  }
+
+  @Override
+  public Page page(Query query) {
+    return store.page(query);
+  }
+
+  @Override
+  public boolean holds(Stamp stamp) {
+    return store.holds(stamp);
+  }
+
+  @Override
+  public void scan(long sinceMillis, Consumer<Event> visitor) {
+    store.scan(sinceMillis, visitor);
+  }
+
+  @Override
+  public void close() throws IOException {
+    clinic.close();
+    store.close();
+  }
+}

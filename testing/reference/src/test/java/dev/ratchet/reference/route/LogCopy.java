@@ -1,0 +1,107 @@
+package dev.ratchet.reference.route;
+
+import com.unboundid.ldap.sdk.Attribute;
+import com.unboundid.ldap.sdk.ChangeLogEntry;
+import com.unboundid.ldap.sdk.DN;
+import com.unboundid.ldap.sdk.Entry;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
+import com.unboundid.ldap.sdk.RDN;
+import dev.ratchet.reference.server.Mismatch;
+import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Schema;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** A consumer of the change log as the manual describes it. It never reads an entry again. */
+final class LogCopy {
+  final Map<String, Entry> entries = new HashMap<>();
+  final StringBuilder story = new StringBuilder();
+  long number;
+
+  LogCopy(long number, List<? extends Entry> all) {
+    this.number = number;
+    all.forEach(entry -> entries.put(entry.getAttributeValue("entryUUID"), entry.duplicate()));
+  }
+
+  /** The schema says which values are equal. */
+  void take(Entry record, Schema schema) throws LDAPException {
+    if (record.getAttributeValueAsLong("changeNumber") != ++number) {
+      throw new Mismatch("change log", "lacks " + number);
+    }
+    story.append("\n  read");
+    Stream.of("changeType", "targetDN", "newRDN", "newSuperior", "changes")
+        .flatMap(name -> Stream.ofNullable(record.getAttributeValue(name)))
+        .forEach(value -> story.append(' ').append(value.replace('\n', ' ')));
+    String uuid = record.getAttributeValue("targetEntryUUID");
+    if (uuid == null
+        || (record.hasAttributeValue("changeType", "modify")
+            && record.getAttributeValue("changes").isEmpty())) {
+      return;
+    }
+    ChangeLogEntry change = new ChangeLogEntry(record);
+    Entry entry = entries.get(uuid);
+    switch (change.getChangeType()) {
+      case ADD -> {
+        entries.put(uuid, new Entry(change.getTargetDN(), change.getAddAttributes()));
+        entries.get(uuid).setAttribute("entryUUID", uuid);
+      }
+      case DELETE -> entries.remove(uuid);
+      case MODIFY -> change.getModifications().forEach(it -> edit(known(entry), it, schema));
+      case MODIFY_DN -> rename(known(entry), change, schema);
+    }
+  }
+
+  private Entry known(Entry entry) {
+    if (entry == null) {
+      throw new Mismatch("change log", "changes an entry that it has not added:" + story);
+    }
+    return entry;
+  }
+
+  private static void rename(Entry entry, ChangeLogEntry change, Schema schema)
+      throws LDAPException {
+    DN old = new DN(change.getTargetDN());
+    if (change.deleteOldRDN()) {
+      name(entry, old.getRDN(), ModificationType.DELETE, schema);
+    }
+    name(entry, new RDN(change.getNewRDN()), ModificationType.ADD, schema);
+    String parent = Objects.requireNonNullElse(change.getNewSuperior(), old.getParentString());
+    entry.setDN(change.getNewRDN() + "," + parent);
+  }
+
+  private static void name(Entry entry, RDN rdn, ModificationType type, Schema schema) {
+    for (Attribute part : rdn.getAttributes()) {
+      String name = schema.attr(part.getName()).name();
+      edit(entry, new Modification(type, name, part.getValueByteArrays()), schema);
+    }
+  }
+
+  private static void edit(Entry entry, Modification edit, Schema schema) {
+    AttributeType type = schema.attr(edit.getAttributeName()).type();
+    Map<ByteBuffer, byte[]> values = new LinkedHashMap<>();
+    for (Attribute held : List.copyOf(entry.getAttributes())) {
+      if (schema.attr(held.getName()).equals(schema.attr(edit.getAttributeName()))) {
+        entry.removeAttribute(held.getName());
+        Stream.of(held.getValueByteArrays())
+            .forEach(value -> values.put(ByteBuffer.wrap(type.normalize(value)), value));
+      }
+    }
+    if (edit.getModificationType().equals(ModificationType.REPLACE)) {
+      values.clear();
+    }
+    for (byte[] value : edit.getValueByteArrays()) {
+      boolean deletes = edit.getModificationType().equals(ModificationType.DELETE);
+      values.compute(ByteBuffer.wrap(type.normalize(value)), (_, _) -> deletes ? null : value);
+    }
+    if (!values.isEmpty()) {
+      entry.setAttribute(edit.getAttributeName(), values.values().toArray(byte[][]::new));
+    }
+  }
+}
