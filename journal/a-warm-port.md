@@ -34,6 +34,18 @@ The median sign-in took 135 to 1,630 ms as it was, and 2 to 18 with the wait. We
 
 The wait is the last step of `Opening`, so the server already takes part in its site, and its status says why the port is shut.
 
+## A quiet site does not wait
+The wait made every quick revert take 4 to 5 s, where 0.7.0 took 1. A shut port helps only clients that can go elsewhere, and while the server was down those have gone to its mates.
+So the mates now also say how many requests they answer. If none has 200 a second, the port opens at once. A client that knows only this server is better off too, since it had waited for the whole warm-up.
+
+| 110,000 entries; 30 writes a second, and then 16 connections with 150 reads a second | A write is saved after, s | Sign-in p99, ms |
+|---|---|---|
+| The port waits | 3.3, 3.3, 3.1 | 49, 43, 5 |
+| **It opens at once** | **0.7, 0.8, 1.8** | 131, 41, 216 |
+
+The builds took turns on five cores, and a compiler shared them in the last pair. The limit of 200 is a guess from these runs. A storm that comes to this server alone while its mates are idle meets cold code, as it did in 0.7.0.
+We did not build a port that opens for a few clients and turns the rest away. A script that has seen it open would then fail.
+
 ## Which warmers earn their keep
 The seven classes are five mechanisms. Each was switched off in turn.
 

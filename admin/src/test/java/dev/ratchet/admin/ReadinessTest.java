@@ -49,7 +49,7 @@ final class ReadinessTest {
   @Test
   void aServerThatWarmsUpKeepsItsClientsAndIsReadyForWrites() throws Exception {
     found();
-    WarmUp endless = new WarmUp(new WarmUp.Terms(ENDLESS, 0, 0, DAY_MILLIS, 0, 0));
+    WarmUp endless = new WarmUp(new WarmUp.Terms(ENDLESS, 0, 0, DAY_MILLIS, 0, 0, 0));
     try (Server server = Server.start(config(1), endless);
         Server _ = Server.start(config(2))) {
       try (var _ = admin(server)) {
@@ -65,7 +65,7 @@ final class ReadinessTest {
   @ValueSource(booleans = {true, false})
   void aColdPortStaysShutUntilTheCodeIsWarmOrItsSiteNeedsIt(boolean needed) throws Exception {
     found();
-    WarmUp endless = new WarmUp(new WarmUp.Terms(ENDLESS, 0, DAY_MILLIS, DAY_MILLIS, 0, 1));
+    WarmUp endless = new WarmUp(new WarmUp.Terms(ENDLESS, 0, DAY_MILLIS, DAY_MILLIS, 0, 1, 0));
     try (Server one = Server.start(config(1));
         Server two = Server.start(config(2));
         var _ = admin(one);
@@ -86,6 +86,24 @@ final class ReadinessTest {
         }
         three.firstServing().get();
         connect(3).close();
+      }
+    }
+  }
+
+  @Test
+  void aColdPortOpensAtOnceInAQuietSite() throws Exception {
+    found();
+    WarmUp endless = new WarmUp(new WarmUp.Terms(ENDLESS, 0, DAY_MILLIS, DAY_MILLIS, 0, 1, 200));
+    try (Server one = Server.start(config(1));
+        Server two = Server.start(config(2));
+        var _ = admin(one);
+        var _ = admin(two)) {
+      await(ready(1), "200 ready\n");
+      await(ready(2), "200 ready\n");
+      try (Server three = Server.start(config(3), endless)) {
+        three.firstServing().get();
+        connect(3).close();
+        assertThat(endless.isUnderWay()).isTrue();
       }
     }
   }

@@ -484,9 +484,7 @@ final class Run implements Host {
         .orElseThrow()
         .serve(
             Topic.TAKES_CLIENTS,
-            _ ->
-                CompletableFuture.completedFuture(
-                    new byte[] {(byte) (server.takesMoreClients.getAsBoolean() ? 1 : 0)}));
+            _ -> CompletableFuture.completedFuture(server.clients.get().encode()));
     server.served(directory().published().entries());
     CompletableFuture.delayedExecutor(HISTORY_DELAY_MILLIS, TimeUnit.MILLISECONDS)
         .execute(this::history);

@@ -34,8 +34,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A server process: what outlasts its runs, and the way in for administration. Any thread. */
@@ -54,7 +54,7 @@ public final class Server implements ServerProcess {
   private final CompletableFuture<Void> served = new CompletableFuture<>();
   final Yielding yielding = new Yielding(this);
   volatile @Nullable Function<ServingParts, FollowerService> followerServices;
-  volatile BooleanSupplier takesMoreClients = () -> false;
+  volatile Supplier<Clients> clients = () -> Clients.UNKNOWN;
 
   private Server(Config config, WarmUp warmUp) throws IOException {
     this.config = config;
@@ -225,21 +225,19 @@ public final class Server implements ServerProcess {
         .isPresent();
   }
 
-  /** Sets what this server tells a mate that calls {@link #takesMoreClients}. It must not wait. */
-  public void tellMates(BooleanSupplier takesMore) {
-    takesMoreClients = takesMore;
+  /** Sets what this server tells a mate that calls {@link #clientsOf}. It must not wait. */
+  public void tellMates(Supplier<Clients> own) {
+    clients = own;
   }
 
   /** Asks another server. It fails if that is out of reach. */
-  public CompletableFuture<Boolean> takesMoreClients(String address) {
+  public CompletableFuture<Clients> clientsOf(String address) {
     return supervisor
         .run()
         .flatMap(Run::network)
         .map(network ->
-            network
-                .call(address, Topic.TAKES_CLIENTS, new byte[0])
-                .thenApply(answer -> answer[0] == 1))
-        .orElseGet(() -> CompletableFuture.completedFuture(false));
+            network.call(address, Topic.TAKES_CLIENTS, new byte[0]).thenApply(Clients::decode))
+        .orElseGet(() -> CompletableFuture.completedFuture(Clients.UNKNOWN));
   }
 
   /** This run's bytes by peer address. */

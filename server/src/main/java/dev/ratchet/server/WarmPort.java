@@ -17,7 +17,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Keeps a young process's LDAP port shut until its code is warm, for as long as its mates take the
- * clients. Those try another server at once, but would wait for a cold one.
+ * clients. Those try another server at once, but would wait for a cold one. In a quiet site too few
+ * would come to outrun cold code, so it opens at once.
  */
 final class WarmPort {
   private static final System.Logger LOG = System.getLogger(ServerLog.EVENTS);
@@ -77,15 +78,23 @@ final class WarmPort {
   private boolean siteSparesIt() {
     ReplicaStatus status = server.ask(Optional.of(run), Replica::status).join();
     List<String> mates = status.format() >= Format.SIXTH ? status.servingMates() : List.of();
-    List<CompletableFuture<Boolean>> answers =
+    List<CompletableFuture<Clients>> answers =
         mates.stream()
             .map(mate ->
                 server
-                    .takesMoreClients(mate)
-                    .exceptionally(_ -> false)
-                    .completeOnTimeout(false, ANSWER_MILLIS, MILLISECONDS))
+                    .clientsOf(mate)
+                    .exceptionally(_ -> Clients.UNKNOWN)
+                    .completeOnTimeout(Clients.UNKNOWN, ANSWER_MILLIS, MILLISECONDS))
             .toList();
     int least = warmUp.terms.leastMates();
-    return answers.stream().filter(CompletableFuture::join).limit(least).count() == least;
+    return answers.stream()
+                .map(CompletableFuture::join)
+                .filter(Clients::takesMore)
+                .limit(least)
+                .count()
+            == least
+        && answers.stream()
+            .map(CompletableFuture::join)
+            .anyMatch(mate -> mate.requestsPerSecond() >= warmUp.terms.leastRequests());
   }
 }

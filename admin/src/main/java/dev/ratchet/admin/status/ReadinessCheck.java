@@ -7,6 +7,7 @@ import dev.ratchet.model.Format;
 import dev.ratchet.platform.Periodic;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.ReplicaStatus;
+import dev.ratchet.server.Clients;
 import dev.ratchet.server.Drain;
 import dev.ratchet.server.Server;
 import java.time.Duration;
@@ -39,6 +40,7 @@ public final class ReadinessCheck {
   private final Replicas replicas;
   private int samplesToRejoin;
   private long answered;
+  private volatile long requestsPerSecond;
   private volatile int slowSamples;
   private volatile String strain = "";
   private volatile boolean openedForReads;
@@ -48,7 +50,7 @@ public final class ReadinessCheck {
   public ReadinessCheck(Server server, Replicas replicas) {
     this.server = server;
     this.replicas = replicas;
-    relief = new Relief(server::takesMoreClients);
+    relief = new Relief(mate -> server.clientsOf(mate).thenApply(Clients::takesMore));
   }
 
   /**
@@ -59,7 +61,10 @@ public final class ReadinessCheck {
   }
 
   public void keepSampling() {
-    server.tellMates(() -> obstacle().isEmpty() && slowSamples == 0 && !server.ldap().isFull());
+    server.tellMates(() ->
+        new Clients(
+            obstacle().isEmpty() && slowSamples == 0 && !server.ldap().isFull(),
+            requestsPerSecond));
     Periodic sampling = new Periodic("readiness", () -> false, this::sample);
     Thread.ofPlatform()
         .name("admin-readiness")
@@ -92,6 +97,7 @@ public final class ReadinessCheck {
         Stream.of(RequestKind.values())
             .mapToLong(kind -> server.ldapMetrics().latency(kind).count())
             .sum();
+    requestsPerSecond = (long) ((answered - before) * 1e9 / (System.nanoTime() - sampledNanos + 1));
     boolean needed = answered > before;
     boolean slow = server.ask(replica -> replica.lags(needed)).join();
     boolean full = server.ldap().isFull();

@@ -46,6 +46,7 @@ public final class WarmUp implements AutoCloseable {
    * @param mostMillisAfterPort for how long a load balancer is then asked to wait
    * @param leastEntries a smaller directory has too few clients to outrun cold code
    * @param leastMates how many other servers of the site must serve meanwhile
+   * @param leastRequests how many a second one of them must be answering, for the port to wait
    */
   public record Terms(
       int connections,
@@ -53,8 +54,9 @@ public final class WarmUp implements AutoCloseable {
       long latestPortMillis,
       long mostMillisAfterPort,
       long leastEntries,
-      int leastMates) {
-    public static final Terms USUAL = new Terms(150, 2_000, 5_000, 8_000, 100_000, 2);
+      int leastMates,
+      long leastRequests) {
+    public static final Terms USUAL = new Terms(150, 2_000, 5_000, 8_000, 100_000, 2, 200);
   }
 
   public final Terms terms;
