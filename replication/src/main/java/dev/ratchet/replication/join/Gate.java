@@ -452,12 +452,12 @@ public final class Gate {
     if (!silent.isEmpty() && GateRule.mayHaveOlderServers(log.ledger())) {
       return "Waiting for "
           + String.join(", ", silent)
-          + ". This disk is from before 0.7.0, so the whole cluster is upgraded at once. Upgrade and start them, or declare gone any that will never return.";
+          + ". This disk is from before 0.7.0, so the whole cluster is upgraded at once. Upgrade and start them, or remove any that will never return.";
     }
     if (!silent.isEmpty()) {
       return "Waiting for "
           + String.join(", ", silent)
-          + ". Start or reconnect them, or declare gone any that will never return.";
+          + ". Start or reconnect them, or remove any that will never return.";
     }
     if (peers.all().stream().noneMatch(Peer::isInReach)) {
       return "A server alone neither serves nor writes. Start or reconnect a second server; a new one needs an empty data directory and this one among its peers.";

@@ -165,7 +165,9 @@ public final class OperatorOrders {
   public void saveAlone() {
     if (self.isEmpty() || !offSite.isCutOff()) {
       throw new IllegalArgumentException(
-          "The site " + self.settings().site() + " is not cut off, and has no backlog from a cut.");
+          "The site "
+              + self.settings().site()
+              + " is not cut off, and has no backlog from a partition.");
     }
     if (self.beginEvent()) {
       offSite.saveAlone();

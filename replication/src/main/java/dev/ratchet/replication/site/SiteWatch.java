@@ -111,11 +111,11 @@ final class SiteWatch {
     }
     if (unheard.isEmpty() && !leases.members().isEmpty()) {
       return state
-          + ": it holds writes that its lost members may have saved, and cannot show them before"
+          + ": it holds writes that the lost servers of its site may have saved, and cannot return them before"
           + " another server has a copy. Start or reconnect one, or run: ratchet open-for-reads";
     }
     return unheard.isEmpty()
-        ? state + ": its site has no list of members yet. Start or reconnect most of the voters."
+        ? state + ": its site has no roster yet. Start or reconnect most of the voters."
         : state
             + ": it reaches too few of its site. Start or reconnect "
             + String.join(", ", unheard)
