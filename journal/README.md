@@ -106,6 +106,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What a mount's survey costs](cost-of-a-survey.md)
 - [The aftermath of a large mount](aftermath-of-a-mount.md). It replaces the pace of upkeep in [just-after-a-mount](just-after-a-mount.md) and [first-heals-by-layers](first-heals-by-layers.md).
 - [A heal in one mount](a-heal-in-one-mount.md). It replaces the grace in [a-site-mounts-together](a-site-mounts-together.md).
+- [Merging a backlog once, and early](merging-a-backlog-once.md). It replaces the shares of merges and the fold in [aftermath-of-a-mount](aftermath-of-a-mount.md).
 
 ## Writes
 
@@ -202,6 +203,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Sending clients away](sending-clients-away.md)
 - [Fair shares of connections](fair-shares-of-connections.md)
 - [Feeding accounts that time closes](feeding-accounts-that-time-closes.md)
+- [Numbers that mean one change on every server](numbering-the-changes.md)
 
 ## Security
 

@@ -396,6 +396,10 @@ class ArchiveTest {
 
   @Test
   void theRetentionKeepsWhatItsOldestMomentNeeds() throws IOException {
+    assertThatRetentionKeepsWhatItsOldestMomentNeeds();
+  }
+
+  private void assertThatRetentionKeepsWhatItsOldestMomentNeeds() throws IOException {
     for (int day = 0; day < 6; day++) {
       cluster.now += DAY.toMillis() * 2 / 3;
       write(0);
@@ -416,7 +420,7 @@ class ArchiveTest {
     backUp();
     cluster.now = normal;
 
-    theRetentionKeepsWhatItsOldestMomentNeeds();
+    assertThatRetentionKeepsWhatItsOldestMomentNeeds();
   }
 
   @Test

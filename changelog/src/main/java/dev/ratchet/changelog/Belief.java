@@ -154,7 +154,9 @@ final class Belief {
         Word word = words.get(key(value));
         // A later edit of the member gets a record of its own.
         boolean isMember =
-            word != null && word.held != Held.UNKNOWN && !after.covers(group.lastWord(kind, member))
+            (word != null
+                    && word.held != Held.UNKNOWN
+                    && !after.covers(group.lastWord(kind, member)))
                 ? word.held == Held.YES
                 : holds(group, member.dnBytes());
         if (isMember) {
