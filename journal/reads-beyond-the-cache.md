@@ -51,6 +51,22 @@ The work also showed that a stored dictionary keeps pieces of its samples for go
 
 The first profile had 39% of the server in something else: [a repair that read the whole directory](bugs/a-repair-reads-the-whole-directory.md).
 
+## Together
+
+Labs with that directory and load ran side by side on a quiet machine, and changed cores between three runs. Each measured 20 s after 70, before any fold.
+The measured server had four cores of its own, and was the only witness of all writes. *Before* is commit b42e1881. *After* adds the contexts and the links on the replica's thread.
+
+| The measured server | Before | After | After, with `glibc.malloc.hugetlb=1` |
+|---|---|---|---|
+| Cores | 1.15, 1.08, 1.07 | 1.05, 1.01, 1.23 | 1.25, 1.02, 1.01 |
+| Of those, the replica and the links | 0.41, 0.40, 0.40 | 0.32, 0.33, 0.33 | 0.32, 0.33, 0.33 |
+| LDAP | 0.27, 0.23, 0.23 | 0.26, 0.23, 0.33 | 0.36, 0.24, 0.24 |
+| Wake-ups, thousands a second | 11.4, 13.0, 13.1 | 8.9, 9.3, 10.3 | 9.9, 9.6, 9.6 |
+
+The two runs over 1.2 had the same four cores, which no run of the old code had. **So the gain is about 0.07 cores, and the target of 0.8 is missed.** Huge pages for RocksDB's memory gained nothing.
+
+**ZGC is still not measured at this size.** Its labs in these runs did not start, and a later run shared its cores with a build and fell behind its load.
+
 ## Each kind of request
 
 About 85 kinds were timed on that directory, with 400,000 changes in layers and 600 writes a second going on. Searches for substrings took 3 to 60 ms, and once 160.
