@@ -132,7 +132,7 @@ public record Setup(Config config) {
           probe.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(listenAddress(setting));
         } catch (IOException e) {
           throw new ConfigException(
-              "%s: cannot listen on %s: %s; free the port, or choose another"
+              "%s: cannot listen on %s: %s; free the port, or choose another. One below 1024 needs CAP_NET_BIND_SERVICE"
                   .formatted(setting.key(), config.text(setting), e.getMessage()));
         }
       }

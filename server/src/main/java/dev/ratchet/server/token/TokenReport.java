@@ -28,6 +28,7 @@ public record TokenReport(List<String> lines, boolean hasSource) {
     }
     if (sources.isEmpty()) {
       lines.add("There is no token source, so a resumed memory snapshot goes unnoticed.");
+      lines.add("A server starts without one only under token = none. This then holds:");
     }
     if (token.outlastsBoot()) {
       lines.add("A restart or a power cut does not count as a revert.");

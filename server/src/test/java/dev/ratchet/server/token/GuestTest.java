@@ -30,7 +30,7 @@ final class GuestTest {
     assertThatThrownBy(this::token).hasMessageContainingAll("ratchet token check", "token = none");
     assertThat(GenerationToken.of(List.of(), guest).hasSource()).isFalse();
     assertThat(TokenReport.of(AUTO, guest).hasSource()).isFalse();
-    assertThat(report()).contains("goes unnoticed", "ratchet_vmgenid");
+    assertThat(report()).contains("goes unnoticed", "token = none", "ratchet_vmgenid");
   }
 
   @Test
