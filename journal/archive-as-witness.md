@@ -40,10 +40,11 @@ A disk that goes on without saved writes uses their USNs again, so it needs a ne
 | Mark the reopening, and then take new IDs | No. Each server would come back as a suspect with a mark of its own, and the fence would keep them all apart. |
 | **Take the new ID at the `reopen`, and let its reason carry the word into the next run** | Chosen. That run is a suspect that an operator has accepted, as after a revert of all. |
 
-A server that the command did not reach sees the new mark while it still lacks the archive's heads, and takes a new ID too.
+A server that the command did not reach sees the new mark at its gate, and takes a new ID too. At first it also needed the archive's word, [which came too late](bugs/restored-disk-that-misses-the-reopen-keeps-its-id.md).
 A `reopen` while the archive is out of reach marks nothing. Most often the power was cut and nothing is lost, and the archive then goes on without a gap. If something was lost, it reports that as before.
 
 ## What it cannot do
 
 - An archive that signs in as a person is no witness, since a closed server has no entries that it could trust with a password. It leaves a mark that says so, or each power cut would need an operator.
+- An empty or reverted folder objects to nothing. The ledger's mark would show that the folder is too old, but a power cut after the archive was replaced leaves the same disks, and must not need an operator.
 - A site that restarts while it is cut off from all others and from the archive cannot know that they kept running. Before, it opened. Now it waits, which is the price of the rule.

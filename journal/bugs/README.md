@@ -30,8 +30,10 @@
 - [0.4.0 misread a backup of format 3](old-program-misreads-a-new-backup.md)
 - [`readmit NAME` was refused after a whole restore](readmit-forgets-names-after-a-whole-restore.md)
 - [A rehearsed restore closed the live servers](rehearsed-restore-closes-live-servers.md)
+- [A `reopen` that ended the wait for the archive skipped no numbers](reopen-without-the-archive-skips-no-numbers.md)
 - [A restore left the hashes readable to all](restore-leaves-hashes-readable-to-all.md)
 - [A restore of all disks passed unremarked](restore-of-all-disks-passes-unremarked.md)
+- [A restored disk that started after the `reopen` kept its invocation ID](restored-disk-that-misses-the-reopen-keeps-its-id.md)
 - [A second restore lost to one whose clock was ahead](second-restore-loses-to-a-fast-clock.md)
 - [Servers restored from another server's image signed in deleted users](servers-restored-from-another-image-sign-in-deleted-users.md)
 - [Servers that were reverted to just after a restore signed in deleted users](servers-reverted-to-just-after-a-restore-sign-in-deleted-users.md)
@@ -327,8 +329,8 @@
 
 ## Memory, disks and the store
 
-- [A repair of old groups read the whole directory on every server](a-repair-reads-the-whole-directory.md)
 - [A flush returned before its writes were durable](a-flush-returned-before-it-was-durable.md)
+- [A repair of old groups read the whole directory on every server](a-repair-reads-the-whole-directory.md)
 - [An abandoned copy could keep a disk full](abandoned-copy-keeps-a-disk-full.md)
 - [Closing a store that had just been opened could hang for good](closing-a-store-just-opened-hangs.md)
 - [Damage behind the gate was never found](damage-behind-the-gate-is-never-found.md)
@@ -751,6 +753,7 @@
 
 - [A lossy server votes its only mate out](a-lossy-server-votes-its-only-mate-out.md)
 - [A site saved alone while another site was in reach](a-site-saves-alone-beside-a-reachable-site.md)
+- [A stall or a new panel at a WAN cut holds up a server's reads (fixed)](a-stall-at-a-wan-cut-holds-up-reads.md)
 - [A small backlog crossed the WAN twice at a heal](backlog-crossed-twice-at-a-heal.md)
 - [Broken WAN connection stops sign-ins behind photos](broken-wan-connection-stops-sign-ins-behind-photos.md)
 - [A cut-off site rejoined at every turn](cut-off-site-rejoins-at-every-turn.md)

@@ -22,11 +22,8 @@ public final class ArchiveWitness {
   private final LocalRun self;
   private final Log log;
   private final Ledger ledger;
+  private final long reopeningsAtStart;
   private @Nullable Testimony testimony;
-
-  /** The ledger's, when the testimony came. */
-  private long reopeningsThen;
-
   private boolean overruled;
   private boolean passed;
 
@@ -34,6 +31,7 @@ public final class ArchiveWitness {
     this.self = self;
     this.log = log;
     ledger = log.ledger();
+    reopeningsAtStart = Timeline.of(ledger).reopenings();
     overruled = followsReopen();
   }
 
@@ -50,7 +48,6 @@ public final class ArchiveWitness {
   public void hear(Testimony heard) {
     // Safety rule: archive-is-heard.
     if (self.beginEvent() && heard.run().equals(self.run())) {
-      reopeningsThen = Timeline.of(ledger).reopenings();
       testimony =
           heard.timeline().isBefore(ledger)
               ? new Testimony(heard.run(), heard.timeline(), List.of(), heard.pools())
@@ -90,19 +87,22 @@ public final class ArchiveWitness {
 
   /**
    * A disk that goes on without those writes will use their USNs again, so it gives up its
-   * invocation ID. Until then more may yet arrive. Returns whether the gate must wait for that.
+   * invocation ID. Until then more may yet arrive. One that has missed the reopen cannot tell
+   * whether it went back with the others, and does the same. Returns whether the gate must wait.
    */
   boolean reidentifies() {
     // Safety rule: archive-is-heard.
-    if (self.identity().suspect()
-        || !showsLoss()
-        || !(overruled || Timeline.of(ledger).reopenings() > reopeningsThen)) {
+    if (self.identity().suspect() || !(givesUpWrites() || missedReopen())) {
       return false;
     }
     if (log.durableUsn() >= log.lastUsn()) {
-      self.suspect(overruled ? Suspicion.REOPENED : "the archive has writes that its disk lacks");
+      self.suspect(givesUpWrites() ? Suspicion.REOPENED : "its disk is from before a reopen");
     }
     return true;
+  }
+
+  private boolean missedReopen() {
+    return ArchiveMark.showsWitness(ledger) && Timeline.of(ledger).reopenings() > reopeningsAtStart;
   }
 
   void pass() {
@@ -115,7 +115,7 @@ public final class ArchiveWitness {
     if (testimony == null) {
       return "No server that answers has kept running, so only the archive can tell a power cut from a restore of every disk. Start or reconnect the archive"
           + (silent.isEmpty() ? "" : ", or any of " + others + " that has kept running")
-          + ". To serve what the disks hold now, run: ratchet reopen";
+          + ". The archive needs the current cluster secret. To serve what the disks hold now, run: ratchet reopen";
     }
     return "The archive has saved writes that every server in its reach lacks, as after a restore of all disks, so deleted users may be back. "
         + (silent.isEmpty()

@@ -353,6 +353,11 @@ public final class Gate {
     return lossAccepted || archive.givesUpWrites() || reseed.acceptLoss();
   }
 
+  /** Whether it has what the other servers hold, and waits at most for the archive or to open. */
+  boolean hasHeardEnough() {
+    return hasAnswers || (poll != null && poll.looksFurther());
+  }
+
   /** The pools that the archive has told of. */
   BitSet archivedPools() {
     return archive.pools();

@@ -137,14 +137,14 @@ public final class OperatorOrders {
     log.originate(0, new Control.RuledOut(epoch));
   }
 
-  /** The old disks may have opened by themselves, and then only the note shows another history. */
+  /** If the old disks have met no other history, only the note shows it. */
   private void skipPools(BitSet noted, boolean givesUpAHistory) {
     // Safety rule: restore-skips-pools.
     Claims claims = log.ledger().claims();
     int poolCount = self.tuning().poolCount();
     List<Integer> pools = claims.lacking(noted, 0, poolCount);
     boolean showsAnother =
-        self.isServing() && !claims.lacking(noted, Claims.NOTED_POOLS, poolCount).isEmpty();
+        gate.hasHeardEnough() && !claims.lacking(noted, Claims.NOTED_POOLS, poolCount).isEmpty();
     if ((givesUpAHistory || showsAnother)
         && !pools.isEmpty()
         && WholeRestore.canSkip(pools.size(), poolCount)) {

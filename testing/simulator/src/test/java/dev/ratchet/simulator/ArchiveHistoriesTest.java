@@ -2,11 +2,15 @@ package dev.ratchet.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.ledger.Claims;
+import dev.ratchet.replication.ledger.PoolRange;
+import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.simulator.check.CopiesProveNothing;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.SimArchive;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +60,46 @@ class ArchiveHistoriesTest {
   }
 
   @Test
+  void aRestoredDiskThatStartsAfterTheReopenTakesANewIdentityToo() {
+    begin(4, 1);
+    restoreAllAfterAWrite();
+    story.server("D").losePower();
+    requireClosed();
+    all().forEach(story.cluster.identities::expectNewIdentity);
+    story.server("A").reopen();
+    story.seconds(5);
+    archive.setRunning(false);
+
+    story.server("D").start();
+
+    awaitAll();
+    story.settle();
+  }
+
+  @Test
+  void aSiteThatWasOnlyAwayDuringTheReopenBringsItsWritesBack() {
+    begin(9, 3);
+    story.network("ABDEGH CFI");
+    story.seconds(8);
+    Fact write = saveAndArchive("C");
+    List<Machine> away = story.cluster.site("site2");
+    List<Machine> others = all().stream().filter(machine -> !away.contains(machine)).toList();
+    away.forEach(Machine::losePower);
+    cutPower(others);
+    requireClosed();
+    all().forEach(story.cluster.identities::expectNewIdentity);
+    others.forEach(Machine::reopen);
+    story.seconds(5);
+    story.cluster.heal();
+
+    away.forEach(Machine::start);
+
+    awaitAll();
+    story.settle();
+    assertThat(story.shows("A", write)).isTrue();
+  }
+
+  @Test
   void withoutTheArchiveTheyWaitForIt() {
     begin(3, 1);
     restoreAllAfterAWrite();
@@ -84,6 +128,26 @@ class ArchiveHistoriesTest {
     awaitAll();
 
     assertThat(invocationIds()).isEqualTo(before);
+  }
+
+  @Test
+  void aReopenThatEndsTheWaitSkipsThePoolsThatItsHostHasNoted() {
+    begin(3, 1);
+    archive.setRunning(false);
+    Map<Machine, DiskImage> disks = snapshots();
+    all().forEach(machine -> machine.replaceDisk(new DiskImage()));
+    story.server("A").restoreWhole(disks.get(story.server("A")).copy(), story.cluster.world.random);
+    all().forEach(Machine::start);
+    awaitAll();
+    int poolCount = Tuning.DEFAULT.poolCount();
+    BitSet noted = claims("A").takenAndNext(Claims.NOTED_POOLS, PoolRange.all(poolCount));
+    restore(disks);
+    requireClosed();
+
+    all().forEach(machine -> machine.reopen(noted));
+
+    awaitAll();
+    assertThat(claims("B").lacking(noted, 0, poolCount)).isEmpty();
   }
 
   @Test
@@ -222,6 +286,10 @@ class ArchiveHistoriesTest {
     Map<Machine, DiskImage> disks = new LinkedHashMap<>();
     all().forEach(machine -> disks.put(machine, machine.snapshotDisk()));
     return disks;
+  }
+
+  private Claims claims(String server) {
+    return story.server(server).replica().ledger().claims();
   }
 
   private List<UUID> invocationIds() {

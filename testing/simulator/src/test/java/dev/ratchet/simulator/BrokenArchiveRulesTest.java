@@ -34,6 +34,11 @@ class BrokenArchiveRulesTest extends BrokenRules {
             "a disk that goes on without those writes takes a new identity",
             ServersReidentify.NAME,
             RESTORE,
-            new Patch("Gate", "archive.reidentifies()", "false")));
+            new Patch("Gate", "archive.reidentifies()", "false")),
+        rule(
+            "so does one that has missed the reopen",
+            ServersReidentify.NAME,
+            "ArchiveHistoriesTest.aRestoredDiskThatStartsAfterTheReopenTakesANewIdentityToo",
+            new Patch("ArchiveWitness", "givesUpWrites() || missedReopen()", "givesUpWrites()")));
   }
 }
