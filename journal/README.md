@@ -140,6 +140,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [A write's way through a large site](a-writes-way.md)
 - [Spending less on each change and request](spending-less-on-a-change.md)
 - [Which collector a server runs](which-collector.md)
+- [The replica's thread reads and writes its links](links-on-the-replicas-thread.md)
 
 ## The store and conflicts
 
@@ -204,6 +205,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Fair shares of connections](fair-shares-of-connections.md)
 - [Feeding accounts that time closes](feeding-accounts-that-time-closes.md)
 - [Numbers that mean one change on every server](numbering-the-changes.md)
+- [What a server spends beyond its cache](reads-beyond-the-cache.md)
 
 ## Security
 
