@@ -288,6 +288,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What the help desk's page may claim, and to whom](what-the-desks-page-may-claim.md)
 - [The archive](archive.md)
 - [Comparing over many layers](comparing-over-layers.md)
+- [A manual sorted by its reader](a-manual-by-reader.md). It replaces the word limit of [short-manual](short-manual.md).
 
 ## Testing and measuring
 
