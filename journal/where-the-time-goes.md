@@ -1,5 +1,7 @@
 # Where the time goes
 
+Three trials, oldest first. [The third](#third-table-the-full-size) is at full size.
+
 ## The question
 
 Written before any machine was borrowed. Where does the time go in 0.8.0, with a backlog of the changes that servers really write?
@@ -61,7 +63,7 @@ The servers go through each slice together, so the slowest sets the pace. On a q
 | On real machines | The cause | Now |
 |---|---|---|
 | Twenty new machines failed `up`. | The first machine was still in the last `up`, and gave them that step's answer. | A meeting hangs up on a machine that it does not await, which then tries again. |
-| Three reverts were reported as never recovered, and their times were lost. | The probe searches for 100 devices by a substring before it reports, and each search took 20 s. | For the second trial it spent only 10 s on those. That weakened the check, so it was taken back. The probe still has to report its time before it searches. |
+| Three reverts were reported as never recovered, and their times were lost. | The probe searches for 100 devices by a substring before it reports, and each search took 20 s. | For the second trial it spent only 10 s on those. That weakened the check, so it was taken back. It now reports its time before it searches. |
 | `check` had taken 19 minutes. | It read as many units at once as its own machine had cores. Each reader only waits for a server. | It reads all units at once. The slowest server sets the time. |
 | One machine seemed to send 1,094 MB/s. | The sample took the interface with the highest total, which changed between two samples. | It takes the one that carried most in that second. |
 | A sick server's clients could not be told from the others. | Recordings had no server. | Sign-ins and writes are also timed by the server that they began on. |
@@ -166,3 +168,133 @@ Not measured: 320 servers, Zipf keys, a site's own backlog of 3M changes, ZGC, a
 
 Written before the third trial. Do 320 servers in 14 sites keep the five promises with 40M entries, under the full load and ten minutes of faults? Where does the time go there, and which of its costs grow with the fleet?
 Then what gives way first at 10,000 writes a second, and 3,125 reads for each server? No smaller trial can answer the first: the tree between sites, the voters' links and the news of a new run all depend on the fleet's size.
+
+## Third table: the full size
+
+Commit 2f31f53d, measured by a model in one run that cost 860 core-hours. 320 servers in 14 sites held 40M entries, and took 203,000 reads and 2,978 writes a second over TLS for 630 s.
+Clients and the backlog had Zipf keys, which makes the backlog's layers 840 MB and not 1,500. **Its times are therefore easier than those of the tables above.**
+
+- Each server had a virtual machine with 3 cores. The site that healed and its clones had 4 cores and 1 Gbit/s, and the six first servers had 8 cores.
+- The sites lay in two regions, 6 ms apart inside each and 40 ms between them. The network had only eight zones, so twelve sites shared theirs in pairs, with no delay between the two.
+- The hosts stole 8% of the median server's time, 15% or more on 72 machines, and up to 56%. On that network a first packet to a silent peer can be late by seconds. The machines of clients and clones kept their paths open.
+- The last few servers were still seeding as the run began. Most others were compacting the store that they had copied minutes before.
+
+| Second | Fault |
+|---|---|
+| 40 | A site of 23 heals. It lacks 43.6M changes. |
+| 150, 185, 220 | Three of its servers are reverted by four hours. |
+| 260 | 30 clones of one four-hour-old image start. |
+| 359 | The owner is reverted by 25 s, while three clients increment one counter. |
+| 400 | A site's oldest server is paused for 10 s. |
+| 432 | A voter's disk is held to 10 operations a second for 30 s. |
+| 477 | A server loses power, and with it the unsynced part of its journal. Its store lay on a disk that loses nothing. |
+| 520 | All 23 servers of another site are killed. They start again at 560. |
+
+| | Took | The limit | How the limit is counted |
+|---|---|---|---|
+| A reverted server saves a write | 23.7, 9.7, 11.2 s | 6.8 s | 844 MB of layers at 125 MB/s |
+| The last of 30 clones does | 145.7 s | 6.8 s | The same, since clones pass the files on |
+| The site shows a four-hour backlog | 52.3 s | 6.7 s | 832 MB at 125 MB/s |
+| It also shows what was written meanwhile | 54.8 s | 6.8 s | 11 MB more |
+| The last of a killed site saves a write | 75.4 s | About 1.5 s | A process's start, and 44 MB |
+| The reverted owner does | 4.1 s | About 1.5 s | The same |
+| A lookup: median, and slowest 1% | 5.3 ms; 440 | 3.0 ms | A bare round trip, whose p99 was 34 |
+| A sign-in, likewise | 14 ms; 655 | 9 ms | Three of them |
+| A write, likewise | 82 ms; 1,524 | 12 ms | Two of them, and the WAN's 6 ms |
+| A conditional write, likewise | 805 ms; 4,309 | About 90 ms | A round trip over 40 ms to every site, another to the voters, and two bare ones |
+
+The shares are of the machines' cores, until 90% of the servers had ended the phase.
+
+| Phase | Half, s | 90% | Last | Computing | Kernel | Disk | Stolen | Idle | MB/s in | What it waited for |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Heal: before the bytes | 2.1 | 3.4 | 4.3 | 24% | 25% | 1% | 18% | 31% | 11 | Its place in the chain |
+| Heal: transfer | 14.3 | 19.2 | 27.3 | 37% | 37% | 1% | 12% | 14% | 65 | The server before it |
+| Heal: until it is shown | 24.6 | 30.2 | 52.3 | 34% | 25% | 1% | 11% | 29% | 3 | The site's last survey, and then its own replay |
+| The two quick reverts: before the bytes | 0.8 | | 1.1 | 41, 49% | 18, 22% | 1% | 1% | 32, 36% | 26, 34 | Its start and its gate |
+| Their transfer | 8.6 | | 8.9 | 53, 55% | 27, 29% | 1% | 2, 5% | 12, 15% | 106, 112 | The link |
+| Until a saved write | 9.7 | | 11.2 | 71, 74% | 15, 17% | 0% | 3, 4% | 7, 8% | 12, 26 | Its own cores |
+| Clones: before the bytes | 2.6 | 3.6 | 10.9 | 34% | 24% | 0% | 13% | 29% | 10 | Its start and its gate |
+| Clones: transfer | 11.6 | 16.0 | 110.7 | 44% | 33% | 1% | 11% | 10% | 88 | The link, and its own cores |
+| Clones: until a saved write | 16.0 | 23.0 | 145.7 | 61% | 24% | 1% | 7% | 8% | 7 | Its own cores |
+| The killed site: before the bytes | 2.5 | 4.6 | 5.5 | 41% | 24% | 0% | 16% | 19% | 1 | Its start |
+| The killed site: catching up | 12.0 | 53.7 | 71.7 | 54% | 22% | 0% | 18% | 6% | 3 | Its own cores |
+| The killed site: until a saved write | 12.4 | 55.4 | 75.4 | 68% | 22% | 0% | 6% | 4% | 2 | Its own cores |
+| The 291 servers of 3 cores, from second 320 to 400 | | | | 32% | 25% | 1% | 13% | 28% | 3 | The site's round |
+
+**Why the last were last.**
+
+- **A slower machine, in the heal.** All 23 mounted after 23 s. One then needed 29 s more for the changes made meanwhile, while its host stole half of its time.
+- **A slower machine, among the clones.** The two last lost 53 and 43% to their hosts. The very last served after 47 s, and then closed its port again and again.
+- **Waiting for others, in the slow revert.** It mounted after 11 s. It then spent 5 s at its gate, partly waiting for servers of other sites, 3 s on a pool of IDs, and 4 s more that we did not trace. The network's late first packets may be the cause.
+- **More work, in the killed site.** Three cores had to compile, warm, catch up and serve at once. The two last also lost 44 and 48%, but the third only 6%.
+- **The slowest requests were those of noisy hosts.** Twelve sites had quiet servers with quiet clients. In eleven of them, those clients' sign-in p99 was 132 to 350 ms, and in eleven their write p99 was 311 to 1,098. A write took 119 to 139 ms on average in the three sites that we looked at, and 54 to 59 of that was the site's round.
+
+### What it had to show
+
+| | Result | Target |
+|---|---|---|
+| Lost saved writes, repeated IDs, returned entries, backward reads | None, over 2,127,370 saved writes, 659,634 new IDs, 203,705 deletes and 2,471,450 watched reads | 0 |
+| Servers that differ | None found. 291 of 350 were compared whole, and 59 in part | 0 |
+| The counter | 1,746 increments, each with a value of its own and in order. It ended at 1,746 | |
+| Converged after the heal | Half of the site in 25 s, nine in ten in 30, and the last in **52 s** | 30 s. The promise is 60 |
+| Failed sign-ins | **27** of 12.6M: 20 in the minute after the heal, and 7 as the killed site came back | 0 |
+| Writes given up after 2 s | **12,292** of 1.9M. About 11 a second failed even before the first fault | |
+| A revert | **23.7**, 9.7 and 11.2 s | 15 s |
+| The last clone | 28 within 27 s, and then **43 and 146 s** | 30 s |
+| Copies of a change on the worst WAN link | **2.1 to 4.5** in five windows of 30 to 60 s, and 14 over the whole run | 1.2 |
+| Copies that entered a site | 1.07 to 1.13 at the median in those windows, and **1.25 to 1.55** at the worst | |
+| What the others fetch for one new identity | 105 kB at the median, and 58 MB for 330 servers, in the first 24 s | No growth with the directory |
+
+The pause, the hung disk, the power cut and the site's loss failed no sign-in. They do not stand out from the noise in the writes.
+
+**The extra copies come with changes of the tree.** Sites moved their WAN link 143 times in 630 s. A link that is used for a moment has few changes due, so its ratio is high. That these moves cause the copies is inferred, not traced.
+
+**The new identity** was one server's restart with a new token, after the load. We subtracted the 14 kB a second that each server received before, and left out 19 servers that were fetching megabytes already.
+The others received about 50 records more than usual, and no entry. Their traffic had not yet fallen back when we stopped. We measured only this one size of directory.
+
+### The checks
+
+`check` took 576 s on 20 servers, which were hashing at the same time. It found all five promises kept, and every entry as the backlog must leave it.
+Two clones closed their ports during their probes' searches, so those two samples are incomplete.
+
+**`verify` did not fit.** On 297 idle servers it compared 20,000 entries a second, which is 35 minutes, because all go through each slice together and the slowest had half of a machine.
+So we stopped it, and had each server work out the digests of the same slices by itself. The first needed under 5 minutes, half needed 9, and 59 had not finished when the budget for it ran out after 13.
+Those 59 agreed with the others as far as they had come, which was 14M to 41M of 42.3M entries.
+
+We began `check` too early. It adds one entry on each of its servers, so 236 servers ended with one digest, and the 55 that had finished before or meanwhile with others.
+The first 40.9M entries agreed across both groups, and the counts differed by those 20. The last 1.4M were compared only within each group.
+
+### What stands in the way at full size
+
+1. **A quarter of the servers were not ready at any moment,** 82 of 320 at the median, though the machines were 28% idle. 259 servers called themselves short of processor time, 1,040 times in all, and some on hosts that stole under 3%. Three cores are too few for this load, or that test is too quick. Our clients ignored `/ready`, but a balancer would cut theirs off each time.
+2. **A write waits for its site's round,** and every site has a noisy machine. Sites stopped waiting for a late server 46,338 times, and servers changed their witnesses 5,173 times.
+3. **One slow machine sets the end of a heal, of the clones and of `verify`.** Up to the 90% mark, the heal took 4.5 times its limit, and the clones 3.4 times.
+4. **A conditional write waits for all 14 sites,** and so for the slowest of 14 rounds. Three clients of one counter made 3 writes a second between them.
+5. **A heal goes by round trips from before the cut.** The site fetched over 40 ms, from a site that had been near when they last met, while six others were 6 ms away. We had changed the delays during the cut, which a real network seldom does.
+6. **A search for a new device by a substring of its number reads 8,000 to 10,000 entries,** and took up to 29 s on a server that had just restarted.
+
+## Past the brief's load
+
+Commit c20c74fa, on the machines of one site of 23 from the run above, beside two sites of three with 8 cores a server. Those were 6 and 40 ms away. Each case is one run of 60 s with Zipf keys, and no answer was wrong.
+
+| The site of 23 | 10,000 writes, and 3,125 reads for each server | The brief's load, with Argon2id behind HAProxy |
+|---|---|---|
+| Entries | 40M | 4M |
+| Its own writes a second | 715 | 215 |
+| Sign-in median and p99, ms | 29 and 2,359. On its 21 quiet hosts, 20 and 354 | 49 and 255 |
+| Write median and p99, ms | 185 and 1,262 | 99 and 397 |
+| Failed sign-ins, and writes | 0 and 165 | 0 and 3. In the warm-up of 55 s, 4 and about 100 |
+| Servers that were ready, sampled every 5 s | 11 to 22 | 12 to 16, after the first two samples |
+| The median machine: computing, kernel, disk, stolen, idle | 44, 30, 0, 7 and 18% | 44, 20, 1, 6 and 25% |
+| The median server's cores | 2.16 | 1.90 |
+| The most of those went to | LDAP 0.57, reads that miss the cache 0.44, the replica 0.23, applying 0.22, merges 0.18 | Hashing 0.86, the replica 0.27, LDAP 0.18, applying 0.15 |
+
+**At the harder target the first bottleneck is processor time, and half of a server's goes to reads.** Five threads waited for a core on average, so the site's round took 108 of a write's 209 ms.
+In a flight recording, RocksDB's gets and seeks were 53% of the reads that miss the cache, and packing for the cache 8%. On the network threads, sending was 11% and opening the token's file 6%. Searching the newest layer's skip list was 23% of applying.
+Applying 9,700 changes a second cost only 0.05 cores more than 3,000 did. So the write rate is not what limits a large site.
+
+**The small sites gave way first, which says little about a fleet.** Each of their servers had to take 1,550 writes a second, where one of 320 would take 31. One site's writes queued for 5.7 s at the median, and 15,817 failed. In the other, 26 sign-ins failed, and its clients' machine was overloaded.
+In all, 9,706 writes a second were saved.
+
+For Argon2id, each of three client machines ran the manual's HAProxy with `balance leastconn`. A second site with no delay took the other 2,785 writes, already hashed. The hospital was small, so that it could share the machines with an idle cluster.
+**A third to a half of the servers failed `/ready` at any moment, with a quarter of their cores idle.** The balancer then closes their connections, and gives their clients to the rest.
