@@ -5,6 +5,7 @@
 
 ## Backups, restores and the archive
 
+- [A second `reopen` of the same old disks looks like the first to the archive](a-second-reopen-is-unknown-to-the-archive.md)
 - [A backup is encrypted only to the first key of a file](backup-is-encrypted-to-the-first-key-of-a-file.md)
 - [A backup of a site with full disks lacked the other site's writes](backup-of-a-full-site-lacks-saved-writes.md)
 - [A backup of a mistaken restore shut out the real servers](backup-of-a-mistaken-restore-shuts-out-the-real-servers.md)
