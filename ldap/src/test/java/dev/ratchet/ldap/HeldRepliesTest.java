@@ -6,16 +6,21 @@ import static dev.ratchet.ldap.Clinic.user;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.unboundid.ldap.sdk.Control;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.LDAPResult;
 import com.unboundid.ldap.sdk.LDAPSearchException;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
+import com.unboundid.ldap.sdk.ModifyRequest;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.controls.ContentSyncRequestControl;
 import com.unboundid.ldap.sdk.controls.ContentSyncRequestMode;
+import com.unboundid.ldap.sdk.controls.PostReadRequestControl;
+import com.unboundid.ldap.sdk.controls.PreReadRequestControl;
 import com.unboundid.ldap.sdk.controls.ProxiedAuthorizationV2RequestControl;
 import java.util.Arrays;
 import java.util.List;
@@ -77,6 +82,30 @@ class HeldRepliesTest extends OneClinic {
     assertThat(waits(it -> it.getEntry(user(25), "memberOf"))).isTrue();
     assertThat(waits(it -> it.getEntry(EVERYONE, "member"))).isTrue();
     assertThat(waits(it -> it.getEntry(user(26), "title"))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterWritesReadControlWaitsForTheWriteInDoubt(boolean before) throws Exception {
+    Control read = before ? new PreReadRequestControl("title") : new PostReadRequestControl("title");
+    doubt(user(27), new Modification(ModificationType.REPLACE, "title", "doubted " + before));
+
+    assertThat(describe(user(28), read).getResponseControls()).hasSize(1);
+    assertThat(describe(user(27)).getResultCode()).isEqualTo(ResultCode.SUCCESS);
+    assertThatExceptionOfType(LDAPException.class)
+        .isThrownBy(() -> describe(user(27), read))
+        .satisfies(unsure -> {
+          assertThat(unsure.getResultCode()).isEqualTo(ResultCode.TIME_LIMIT_EXCEEDED);
+          assertThat(unsure.getResponseControls()).isEmpty();
+        });
+
+    clinic.replica.siteCatchesUp = true;
+    assertThat(describe(user(27), read).getResponseControls()).hasSize(1);
+  }
+
+  private static LDAPResult describe(String dn, Control... controls) throws LDAPException {
+    Modification edit = new Modification(ModificationType.REPLACE, "description", "later");
+    return admin.modify(new ModifyRequest(dn, edit, controls));
   }
 
   private static void doubt(String dn, Modification edit) throws LDAPException {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.directory.search.SearchShape;
 import dev.ratchet.ldap.message.Filters;
 import dev.ratchet.ldap.message.LdapReply;
@@ -21,6 +22,7 @@ import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.model.SessionToken;
+import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.access.ReadTrail;
@@ -158,11 +160,31 @@ public final class Update {
                       check -> run.security.route().ask(caller, check)),
               run.pool)
           .thenApply(reply -> () -> reply);
+    } else if (routed instanceof Routed.Here(WriteResult result)
+        && (result.preRead() != null ? result.preRead() : result.postRead()) instanceof Entry shown
+        && result.usn() > run.replica.commonUsn()) {
+      return completedFuture(result)
+          .thenComposeAsync(_ -> replyAfterDoubts(result, shown), run.pool)
+          .thenApply(reply -> () -> reply);
     }
     return completedFuture(() ->
         routed instanceof Routed.Here(WriteResult result)
             ? replyWithEntries(result)
             : LdapReply.of(routed.reply()));
+  }
+
+  /** The write is saved, but its read controls may show an earlier one that is still in doubt. */
+  private CompletableFuture<LdapReply> replyAfterDoubts(WriteResult result, Entry shown) {
+    // Safety rule: reads-wait-for-doubts.
+    Dependence dependence = run.dependence();
+    dependence.read(shown.id());
+    LdapReply reply = dependence.watch(() -> replyWithEntries(result));
+    CompletableFuture<Boolean> counts = new CompletableFuture<>();
+    run.replica.awaitCommon(
+        Math.min(dependence.usn(), result.usn()),
+        SessionWaiter.restingOn(dependence.changes(), counts::complete));
+    return counts.thenApply(
+        yes -> yes ? reply : LdapReply.unsure("an earlier write of this entry is in doubt"));
   }
 
   private CompletableFuture<Supplier<LdapReply>> answer(WriteResult refusal) {
