@@ -103,6 +103,7 @@ A server that lags fails `/ready`. **The trial's clients never ask that,** and s
 But a server judges only its own turns, and misses a host that stalls its store or its disk. Its clients suffer exactly when the site names it late, since each request then waits for a floor.
 So a server is now also slow if it was named late in three seconds in a row, until ten pass without (`Lateness`). Only a server behind a quorum is named, and a slow one stays ready [unless most of its mates are not slow](sending-clients-away.md#ready).
 How many of the missed seconds this finds on real machines is not known.
+It also finds servers that are only unlucky. With five servers and twelve busy loops on six shared cores, under 100 writes a second, it took two out for about 11 s each, and `status --check` failed meanwhile. A third went out by its own judgement.
 
 We did not close a slow server's port. That would move clients that have no balancer, but would turn slow answers into none for a client with one address.
 
@@ -113,6 +114,13 @@ A server may name any panel. `BrokenLeaseRulesTest` still catches all of its mut
 
 `bench read-back --in-flight` ran on one of two sites of five, through 196 pauses of 10 to 300 ms, some of two servers. None of 52,261 answers was stale. Nor was any of 52,000 at 5d6cbdfc, through 205 pauses.
 The two runs counted 24 and 11 requests as unanswered, and do not record why.
+A third run did record it. It had 544 pauses of 12 to 150 ms, starved three of the five for 4 s in every 9, and cut the WAN twice. None of 55,490 answers was stale, and 65 requests went unanswered:
+
+| Requests | Why |
+|---|---|
+| 40 writes | Unavailable (52), with nothing written, since the server was frozen while they waited. |
+| 17 reads and writes | Busy (51) from [one server at a cut](bugs/a-stall-at-a-wan-cut-holds-up-reads.md). |
+| 8 writes | The client gave up after 5 s, as the site began to save alone. |
 
 ## What stands in the way
 

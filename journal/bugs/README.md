@@ -131,6 +131,7 @@
 - [A pipelined assertion missed the write before it](pipelined-assertion-overtakes-the-write-it-names.md)
 - [A pipelined handover of a unique value was refused](pipelined-handover-of-a-unique-value-is-refused.md)
 - [A plain write hid an open intent from later conditions](plain-write-hides-an-open-intent.md)
+- [A later write's read control showed a write in doubt (fixed)](read-control-shows-a-write-in-doubt.md)
 - [A restart stops conditional writes while a voter is down](restart-stops-conditional-writes-while-a-voter-is-down.md)
 - [Resting clones delay other servers' conditional writes](resting-clones-delay-conditional-writes.md)
 - [A repair's mount kept intents that were enacted](salvaged-mount-kept-enacted-intents.md)
@@ -607,6 +608,7 @@
 - [`recover` wrote one attribute's values into another](recover-writes-values-into-another-attribute.md)
 - [A recovered loser takes a waiting member](recovered-loser-takes-a-waiting-member.md)
 - [A recovered password left the thief's wifi key](recovered-password-leaves-the-thiefs-wifi-key.md)
+- [A server that had lagged failed `/ready` for twice as long (fixed)](recovered-server-fails-ready-twice-as-long.md)
 - [Two recovers at once repeated entryUUIDs](recovers-at-once-repeat-unique-ids.md)
 - [Remarks end the undelete passes of recover early](remarks-end-recovers-undelete-passes.md)
 - [A second undelete took back a rename and a number](second-undelete-takes-back-a-rename-and-a-number.md)

@@ -11,5 +11,6 @@
 Letting no hold lapse until the other site has confirmed something newer would have covered more. But it adds the WAN's round trip to every stall.
 
 **What is left.** A server in that state still waits if it stalls for long enough to be named late, as in 0.7.0, or if it loses two of its panel. By the code, so does one that stalls between stamping the write and sending it.
+Real servers have shown such a wait. In a site of five with pauses of 12 to 150 ms and three starved servers, one server said busy for 4 s in one of two cuts.
 
 **Test.** `CaughtWriteHistoriesTest`.

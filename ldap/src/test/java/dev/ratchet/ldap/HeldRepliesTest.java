@@ -87,7 +87,8 @@ class HeldRepliesTest extends OneClinic {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLaterWritesReadControlWaitsForTheWriteInDoubt(boolean before) throws Exception {
-    Control read = before ? new PreReadRequestControl("title") : new PostReadRequestControl("title");
+    Control read =
+        before ? new PreReadRequestControl("title") : new PostReadRequestControl("title");
     doubt(user(27), new Modification(ModificationType.REPLACE, "title", "doubted " + before));
 
     assertThat(describe(user(28), read).getResponseControls()).hasSize(1);

@@ -2,6 +2,7 @@ package dev.ratchet.replication.site;
 
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.Lag;
+import dev.ratchet.replication.link.Peers;
 
 /**
  * Notices that the site names this server late second after second. Each of its requests then waits
@@ -10,17 +11,20 @@ import dev.ratchet.replication.link.Lag;
  */
 final class Lateness {
   private final LocalRun self;
+  private final Peers peers;
   private final Lag lag = new Lag();
   private long periodAt;
   private boolean named;
 
-  Lateness(LocalRun self) {
+  Lateness(LocalRun self, Peers peers) {
     this.self = self;
+    this.peers = peers;
     periodAt = self.now();
   }
 
+  /** A server that says it lags is named for that alone, also through its ten good seconds. */
   void named() {
-    named = true;
+    named |= !peers.fitness().lags();
   }
 
   void review() {

@@ -62,7 +62,7 @@ final class SiteLeases {
     heads = new ShownHeads(self, log, applier, clock);
     reads = new ReadLeases(self, peers, mates, lists, heads, tempo);
     answers = new HeldAnswers(self);
-    lateness = new Lateness(self);
+    lateness = new Lateness(self, peers);
     grantor = new Grantor(self, heads, lists);
     changes = new MemberChanges(self, log, peers, mates, lists);
     me = new Mate(self, this::receivedFromSelf);

@@ -80,6 +80,26 @@ class ReadSiteTest {
     assertThat(site.cluster.runUntil(() -> !isSlow(slow), 30 * SECOND)).isTrue();
   }
 
+  /** Its site names it late for as long as it says that it lags. */
+  @Test
+  void aStarvedServerIsSlowForOnlyTenGoodSecondsMore() {
+    ReadSite site = new ReadSite(new BusyCluster.Shape(5, 1, 1, 0, 50, 15, 1), MILLISECOND / 2);
+    Machine starved = site.servers.getLast();
+    site.cluster.run(Timing.DEFAULT.patience().warmUp() * MILLISECOND);
+    boolean slow = false;
+    for (int i = 0; i < 200; i++) {
+      starved.pause();
+      site.cluster.run(30 * MILLISECOND);
+      starved.resume();
+      site.cluster.run(10 * MILLISECOND);
+      // Asking also tells it that clients need it, without which it does not judge its turns.
+      slow = isSlow(starved);
+    }
+    assertThat(slow).isTrue();
+    assertThat(site.cluster.runUntil(() -> !isSlow(starved), 12 * SECOND)).isTrue();
+    assertThat(site.cluster.runUntil(() -> isSlow(starved), 4 * SECOND)).as("again").isFalse();
+  }
+
   @Test
   void serversThatAllFallBehindAlikeDoNot() {
     ReadSite site = new ReadSite(new BusyCluster.Shape(5, 1, 1, 0, 50, 15, 1), MILLISECOND / 2);
