@@ -80,7 +80,8 @@ final class AffectedReferrers {
     strays.forEach(term -> found.addAll(store.postings(term, 0, MAX_REFERRERS + 1)));
     // The values that are bound to these entries, and those that lie below them.
     List<byte[]> values = new ArrayList<>();
-    if (changes.renamed.size() > 0 && !addBelow(spans, new FormerNames(store), values)) {
+    if ((reshapes || changes.renamed.size() > 0)
+        && !addBelow(spans, new FormerNames(store), values)) {
       return null;
     }
     Arrays.stream(moved).forEach(id -> values.add(BoundName.of(id).bytes()));

@@ -120,6 +120,8 @@ public final class Catalog {
   public static boolean followsNames(AttributeType type) {
     return type.equality() == MatchingRule.DN
         && !type.operational()
+        // The change log's record the names of their time, and no entry stores them.
+        && !type.supplied()
         && MemberKind.of(type.name()) == null;
   }
 
