@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The entries that are in the lists of a substring assertion's most telling pieces. */
 public final class GramStream implements IdStream {
@@ -31,6 +32,12 @@ public final class GramStream implements IdStream {
   // What checking a candidate and fetching a list cost, in bytes of a list that could be searched.
   private static final int CANDIDATE_COST = 1500;
   private static final int FETCH_COST = 2000;
+
+  /** The same for a fetch of many ranges. */
+  private static final int STRETCH_COST = 48_000;
+
+  /** Lists that are so short fill no fetch before its ranges run out. */
+  private static final int THIN_BYTES = MAX_BYTES_A_FETCH / MAX_RANGES_A_FETCH;
 
   private final CachedStore store;
   private final Database database;
@@ -55,6 +62,11 @@ public final class GramStream implements IdStream {
     long end;
     long version = -1;
 
+    Stretch stretch = new Stretch(Long.MAX_VALUE, Database.NONE);
+
+    /** What a stretch would have saved since the last one was read. */
+    long forgone;
+
     Piece(byte[] prefix, int bytesARange) {
       this.prefix = prefix;
       this.bytesARange = bytesARange;
@@ -62,7 +74,38 @@ public final class GramStream implements IdStream {
 
     /** Neighbouring pieces often come from one word, and then the second removes nothing. */
     boolean paysFor(int candidates) {
-      return removed * candidates * CANDIDATE_COST > offered * (FETCH_COST + bytesARange);
+      return saving(candidates) > FETCH_COST + bytesARange;
+    }
+
+    long saving(int candidates) {
+      return removed * candidates * CANDIDATE_COST / offered;
+    }
+  }
+
+  /** A piece's lists in consecutive ranges, as {@link #lists} gives them. It only moves forward. */
+  private static final class Stretch {
+    private final ByteReader lists;
+    private long from;
+    private long next = -1;
+    private byte[] nextList = Database.NONE;
+
+    Stretch(long from, byte[] lists) {
+      this.from = from;
+      this.lists = new ByteReader(lists);
+    }
+
+    /** Null if the range lies outside. */
+    byte @Nullable [] list(long range) {
+      if (range < from) {
+        return null;
+      }
+      from = range;
+      while (next < range && lists.hasMore()) {
+        next = lists.varLong();
+        nextList = lists.bytes();
+      }
+      boolean cutOff = next >= 0 && next <= range && nextList.length == 0;
+      return cutOff ? null : next == range ? nextList : Database.NONE;
     }
   }
 
@@ -131,17 +174,46 @@ public final class GramStream implements IdStream {
         });
   }
 
+  /**
+   * Thousands of thin ranges may have a candidate or two each, which hardly pay for a fetch. Once
+   * they have paid together, a piece is read for many ranges at once.
+   */
   private void narrow(long range) {
+    Piece best = null;
     for (Piece piece : pieces.subList(1, pieces.size())) {
-      int before = candidates.size();
-      if (piece.paysFor(before)) {
+      if (candidates.size() == 0) {
+        return;
+      } else if (piece.stretch.list(range) instanceof byte[] list) {
+        retain(piece, list);
+      } else if (piece.paysFor(candidates.size())) {
+        spent += FETCH_COST;
         byte[] list = store.piecePart(piece.prefix, range, () -> list(piece, range));
-        spent += FETCH_COST + list.length;
-        candidates.retain(list);
-        piece.offered += before;
-        piece.removed += before - candidates.size();
+        retain(piece, list);
+        forgo(piece, list.length <= THIN_BYTES ? FETCH_COST : 0, range);
+      } else if (best == null || piece.saving(1) > best.saving(1)) {
+        best = piece;
       }
     }
+    if (best != null) {
+      forgo(best, best.saving(candidates.size()), range);
+    }
+  }
+
+  private void forgo(Piece piece, long saving, long range) {
+    piece.forgone += saving;
+    if (piece.forgone > STRETCH_COST) {
+      piece.forgone = 0;
+      spent += STRETCH_COST;
+      piece.stretch = new Stretch(range + 1, lists(piece.prefix, range + 1));
+    }
+  }
+
+  private void retain(Piece piece, byte[] list) {
+    int before = candidates.size();
+    spent += list.length;
+    candidates.retain(list);
+    piece.offered += before;
+    piece.removed += before - candidates.size();
   }
 
   private byte[] list(Piece piece, long range) {
