@@ -57,7 +57,7 @@ final class TurnPace {
   }
 
   private boolean isFarBehind() {
-    if (percent <= Integer.getInteger("lag.bar", HARMLESS_PERCENT) || self.ageMillis() < self.patience().warmUp()) {
+    if (percent <= HARMLESS_PERCENT || self.ageMillis() < self.patience().warmUp()) {
       return false;
     }
     // Idle clones would make all members look slow. A small site compares with other sites too.

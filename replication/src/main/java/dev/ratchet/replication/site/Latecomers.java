@@ -98,7 +98,7 @@ final class Latecomers {
     late.addAll(stragglers.found());
     reporters.values().stream()
         .map(it -> it.mate)
-        .filter(mate -> !Boolean.getBoolean("lag.keepsLease") && mate.lags() && !isInEveryQuorum(mate))
+        .filter(mate -> mate.lags() && !isInEveryQuorum(mate))
         .map(Mate::run)
         .forEach(late::add);
     probe.heads.forEach((origin, usn) -> {
