@@ -102,6 +102,7 @@ Before the fix for a second cut, one first cut took 1.4 s on a machine with a lo
 
 ## What is left
 
+- On noisy hosts with few cores, [a quarter of a fleet lagged at any moment](a-quarter-not-ready.md), and WAN links kept moving.
 - Clones that are all short of processor time [find that they lag](bugs/starved-clones-break-their-chain.md), and open later than on 0.7.0.
 - A new server keeps a source whose disk reads slowly.
 - A server that hangs while it readies layers cannot be told from a slow one. If the site has no quorum without it, the heal waits for 40 s.

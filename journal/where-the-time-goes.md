@@ -266,7 +266,7 @@ The first 40.9M entries agreed across both groups, and the counts differed by th
 
 ### What stands in the way at full size
 
-1. **A quarter of the servers were not ready at any moment,** 82 of 320 at the median, though the machines were 28% idle. 259 servers called themselves short of processor time, 1,040 times in all, and some on hosts that stole under 3%. Three cores are too few for this load, or that test is too quick. Our clients ignored `/ready`, but a balancer would cut theirs off each time.
+1. **A quarter of the servers were not ready at any moment,** 82 of 320 at the median, though the machines were 28% idle. 259 servers called themselves short of processor time, 1,040 times in all, and a few on hosts that stole under 3%. [They did serve far worse](a-quarter-not-ready.md), partly because of that verdict. Our clients ignored `/ready`, but a balancer would cut theirs off after 30 s.
 2. **A write waits for its site's round,** and every site has a noisy machine. Sites stopped waiting for a late server 46,338 times, and servers changed their witnesses 5,173 times.
 3. **One slow machine sets the end of a heal, of the clones and of `verify`.** Up to the 90% mark, the heal took 4.5 times its limit, and the clones 3.4 times.
 4. **A conditional write waits for all 14 sites,** and so for the slowest of 14 rounds. Three clients of one counter made 3 writes a second between them.
@@ -297,4 +297,4 @@ Applying 9,700 changes a second cost only 0.05 cores more than 3,000 did. So the
 In all, 9,706 writes a second were saved.
 
 For Argon2id, each of three client machines ran the manual's HAProxy with `balance leastconn`. A second site with no delay took the other 2,785 writes, already hashed. The hospital was small, so that it could share the machines with an idle cluster.
-**A third to a half of the servers failed `/ready` at any moment, with a quarter of their cores idle.** The balancer then closes their connections, and gives their clients to the rest.
+**A third to a half of the servers failed `/ready` at any moment, with a quarter of their cores idle.** The balancer then gives new clients to the rest, and closes their connections if that lasts for 30 s.
