@@ -36,7 +36,7 @@ That goes on through the ten good seconds, which were about 18% of all lagging t
 
 **Mostly the hosts were to blame.** In 57% of the lagging seconds, a fifth or more was stolen. Only 25 of 823 spells began with under 3% stolen. Another 317 began with 3 to 10%.
 
-Those 342 began when the machine's three cores were full for a few seconds, which its mean hides. The table counts fit seconds with under 10% stolen. Its rows overlap, and show what came together, not what caused what.
+Most of those 342 began when the machine's three cores were nearly full for a few seconds, which its mean hides. The table counts fit seconds with under 10% stolen. Its rows overlap, and show what came together, not what caused what.
 
 | In the last 3 s | Spells | Spells in 1,000 s: with it, without |
 |---|---|---|
