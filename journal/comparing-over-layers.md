@@ -66,3 +66,30 @@ An entry still costs 17 µs over 90 layers, so the target takes 2.3 cores. A ser
 Without layers an entry costs 10 µs. Sampling the names too would gain the most, but would weaken the check.
 
 We did not pace the hashing by `SpareTime`. Its threads are already nice, and resting would only lengthen the comparison.
+
+## Why servers still do not run freely
+
+In the [full-size trial](where-the-time-goes.md), `verify` of 297 idle servers did about 20,000 entries a second, which is 35 minutes for 42.3M. It was stopped after two.
+Each server then hashed the same slices by itself, and the median took 9 minutes. We took the difference for the price of going in step, and meant to let each server run at its own pace.
+
+The times of that second pass say that this would have gained nothing. A comparison ends with its slowest server, not its median one.
+
+| Server | Its machine's time stolen during the load | Minutes for 42.3M by itself, computed from how far it came in 13 |
+|---|---|---|
+| i-13 | 39% | 36.6 |
+| h-17 | 41% | 30.6 |
+| e-0 | 14% | 26.7 |
+
+All three were among the 297. So two slices of lead already gave about the slowest server's average. The passes ran at different times, and hosts' neighbours come and go, so a small loss to the step is not ruled out.
+
+A longer lead is not free either:
+
+- A server keeps the hashes of its last five slices. Once a slice that has been dropped differs, the first server and then the odd ones must scan it again, on one thread. Under load nearly every slice differs.
+- Suspects grow with the lead, as above.
+- The command holds 32 kB for each server and slice. With 320 servers that are 240 slices ahead, that is 2.5 GB.
+
+If a fleet is ever seen whose slowest server keeps changing, we would build it so, with the same requests. The lead grows by one with each slice that is equal everywhere, and falls back to two at the first that is not.
+A slice that equals the first server's is dropped on arrival. An idle cluster then runs freely in little memory, and a busy one is compared as now.
+
+What would have helped this fleet is to report the quick servers without waiting for the slow. An operator can do that today, by naming the servers in groups that have one server in common.
+Five minutes for all need a cheaper pass on a starved machine: even the median was 9.
