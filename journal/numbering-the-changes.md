@@ -47,6 +47,13 @@ A *cut* says how far each run is numbered, and has an item for each number. An i
 - Each cut counted as a change of the configuration. Every server read its rules again, and every source reviewed all passwords of its read-only servers. Only the children of `cn=config` count now.
 - We began the log again only when a definition was removed. Swapping an attribute's two names removes none, and changes what entries show.
 
+## What a second model found
+
+- **A lifted read rule was silent.** A reader never got the entries that it uncovered. We had thought that one caller cannot be stopped, since all share the numbers. But the server that is asked can refuse to pass a number. A rule's change now gets a number of its own, and a search from a lower bound stops there unless an administrator makes it. It stops likewise at an edit that lets the caller into or out of an admitted group. Beginning the log again would have been less code, but stops administrators too and throws the records away.
+- **Looking at the root DSE began the numbering.** UnboundID's `getRootDSE` names both numbers beside `+`, and an anonymous client could do the same. Each then waited for a conditional write. Now only a caller who may read the log does that, and only without `+`. The price is that a consumer which polls with `+` must still search.
+- **The root's three attributes came with `*`, and not with `+`.** They were looked up in the standard schema, which lacks the supplied definitions.
+- **The DNs that a copy had not been told** were those below a renamed unit. Their `modrdn` came at the end of the cut, after their other records in it. It now comes before the first.
+
 ## Measured
 
 Three servers, the load and the consumer shared three cores of a busy host, with 100,000 entries and `bench shift`'s writes. The servers were still compiling. This was before keepers went on unasked, and before cuts stopped counting as configuration.
@@ -63,11 +70,10 @@ Three servers, the load and the consumer shared three cores of a busy host, with
 
 The consumer's own work is in those medians, since it shared the cores. At 3,000 writes a second, four servers overloaded the three cores with or without a reader. Writes then took over 10 s, and the log up to 11 s more. So the 2 s are not shown at the brief's rate.
 
-Five servers in two sites took 4,970 writes on 100 names, through a partition, four reverts, a clone and a pause, while two readers went from server to server. Each of 7,986 numbers read the same everywhere, and the copy that the records gave was exact. In 73 records the DN was not the last that the copy had been told, so a consumer should go by `entryUUID`. Of 40 polls, 16 took over 2 s. A second run, on the final code and with two reverts, was exact in 6,584 numbers, and 10 of 59 polls took over 2 s. We did not note which fault each had met. Once that cluster was quiet, a write could be read on another server within 0.23 s, in 12 tries.
+Five servers in two sites took 4,970 writes on 100 names, through a partition, four reverts, a clone and a pause, while two readers went from server to server. Each of 7,986 numbers read the same everywhere, and the copy that the records gave was exact. In 73 records the DN was not the last that the copy had been told, for the reason above. Of 40 polls, 16 took over 2 s. A second run, on the final code and with two reverts, was exact in 6,584 numbers, and 10 of 59 polls took over 2 s. We did not note which fault each had met. Once that cluster was quiet, a write could be read on another server within 0.23 s, in 12 tries.
 
 ## What is left
 
 - Numbering a backlog takes one thread, and half of that reads each entry's state.
 - A new attribute stops every consumer, as it does the feed's, though most new ones change no entry.
-- A change of the read rules cannot stop one caller, since all share the numbers.
 - In the model a list stands in for the owner, and only the administrator reads.

@@ -4,6 +4,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.ShownEnds;
+import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.EventText;
@@ -15,6 +16,7 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.policy.ReadRule;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Name;
@@ -50,6 +52,7 @@ final class Cutter {
   private final Values values;
   private final Beliefs beliefs;
   private final Set<Long> displaced;
+  private final Dn lostAndFound;
   private final List<Item> items = new ArrayList<>();
 
   /** The name under which the copy has last heard of each entry. */
@@ -80,6 +83,7 @@ final class Cutter {
     values = new Values(directory, places, new EventText(directory));
     beliefs = new Beliefs(directory.schema());
     displaced = places.displaced();
+    lostAndFound = RecycleBin.lostAndFound(directory);
   }
 
   /** Its frontier is a step. */
@@ -128,6 +132,13 @@ final class Cutter {
     if (id == EntryId.SCHEMA && event.values().stream().anyMatch(Cutter::redefinesAttributes)) {
       throw new Unlistable("an attribute's definition has changed");
     }
+    if (isOfReadRule(event)) {
+      var config = new LogRecord.Where("cn=config", EntryId.NONE);
+      push(
+          Item.whole(
+              new LogRecord(
+                  LogRecord.Kind.RULES, id, places.uuid(id), millis, config, null, List.of())));
+    }
     switch (event.kind()) {
       case ADD -> {
         places.put(id, standingFor(id, Objects.requireNonNull(event.newName())));
@@ -151,6 +162,21 @@ final class Cutter {
     }
   }
 
+  /** A rule lies outside the base, or among the orphans. */
+  private boolean isOfReadRule(Event event) {
+    if (places.dn(event.entry()) instanceof Dn dn && !dn.isWithin(lostAndFound)) {
+      return false;
+    }
+    Stream<byte[]> present =
+        Stream.ofNullable(liveOrDeleted(event.entry()))
+            .flatMap(entry -> entry.values(Types.OBJECT_CLASS.attr()).stream());
+    Stream<byte[]> edited =
+        event.values().stream()
+            .filter(change -> change.attribute().equalsIgnoreCase(Types.OBJECT_CLASS.name()))
+            .flatMap(change -> Stream.concat(change.before().stream(), change.after().stream()));
+    return Stream.concat(present, edited).anyMatch(ReadRule::isClass);
+  }
+
   private static boolean redefinesAttributes(ValueChange change) {
     return change.attribute().equalsIgnoreCase("attributeTypes");
   }
@@ -170,6 +196,8 @@ final class Cutter {
       return;
     } else if (kind == LogRecord.Kind.ADD) {
       beliefs.add(id, List.of());
+    } else {
+      carry(id, event.stamp().timeMillis());
     }
     List<LogEdit> own = new ArrayList<>();
     for (ValueChange change : event.values()) {
@@ -240,6 +268,7 @@ final class Cutter {
   }
 
   private void move(long id, Standing to, boolean removesValues, long millis) {
+    carry(id, millis);
     Standing from = places.of(id);
     LogRecord.Where old = where(id);
     places.put(id, to);
@@ -276,6 +305,7 @@ final class Cutter {
   private void delete(long id, long millis) {
     // Nothing tells where a purged entry lay.
     var _ = places.uuid(id);
+    carry(id, millis);
     if (places.dn(id) != null) {
       push(Item.whole(record(LogRecord.Kind.DELETE, id, millis, null, List.of())));
       moved.add(id);
@@ -356,18 +386,25 @@ final class Cutter {
                   }));
     }
     for (long id : below) {
-      LogRecord.Where known =
-          told.containsKey(id) || !(places.initialDn(id) instanceof Dn dn)
-              ? told.get(id)
-              : new LogRecord.Where(dn.toString(), places.initial(id).parent());
-      if (places.has(id) && known != null && !known.equals(where(id))) {
-        push(
-            Item.whole(
-                record(LogRecord.Kind.RENAME_KEEPING_VALUES, id, nowMillis, known, List.of())));
-        moved.add(id);
-      } else if (places.has(id) && places.isAtOrBelow(id, renamed)) {
+      carry(id, nowMillis);
+      if (places.has(id) && places.isAtOrBelow(id, renamed)) {
         moved.add(id);
       }
+    }
+  }
+
+  /** Tells of the name that a rename above the entry has given it, before any record uses that. */
+  private void carry(long id, long millis) {
+    if (renamed.isEmpty() || !places.has(id)) {
+      return;
+    }
+    LogRecord.Where known =
+        told.containsKey(id) || !(places.initialDn(id) instanceof Dn dn)
+            ? told.get(id)
+            : new LogRecord.Where(dn.toString(), places.initial(id).parent());
+    if (known != null && !known.equals(where(id))) {
+      push(Item.whole(record(LogRecord.Kind.RENAME_KEEPING_VALUES, id, millis, known, List.of())));
+      moved.add(id);
     }
   }
 

@@ -38,7 +38,9 @@ public record LogRecord(
     DELETE,
     /** A rename or move that removes the values of the old RDN. */
     RENAME,
-    RENAME_KEEPING_VALUES
+    RENAME_KEEPING_VALUES,
+    /** A read rule has changed. It tells of no entry. */
+    RULES
   }
 
   private static final List<Kind> KINDS = List.of(Kind.values());

@@ -5,6 +5,7 @@ import static dev.ratchet.ldap.Clinic.EVERYONE;
 import static dev.ratchet.ldap.Clinic.PEOPLE;
 import static dev.ratchet.ldap.Clinic.user;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.unboundid.asn1.ASN1OctetString;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -203,7 +205,7 @@ class ChangeLogSearchTest {
 
     try (LDAPConnection reader = logged.clinic.as(READER);
         LDAPConnection other = logged.clinic.as(2)) {
-      assertThat(numbers(search(reader, "(changeNumber>=1)")))
+      assertThat(numbers(search(reader, "(changeNumber=*)")))
           .isEqualTo(numbers(search(admin, "(changeNumber>=1)")));
       List<String> seen = told(reader, from);
       assertThat(String.join("\n", seen)).doesNotContain("star", "hush", "ann", "shut", "closed");
@@ -212,6 +214,86 @@ class ChangeLogSearchTest {
       assertThatThrownBy(() -> told(other, from))
           .hasFieldOrPropertyWithValue("resultCode", ResultCode.INSUFFICIENT_ACCESS_RIGHTS);
     }
+  }
+
+  @Test
+  void aChangeOfWhatAReaderMaySeeStopsThatReaderAlone() throws Exception {
+    String rule = "cn=cars,cn=config";
+    String fleet = "cn=fleet," + BASE;
+    String tools = "cn=tools," + BASE;
+    admin.add("dn: " + fleet, "objectClass: groupOfNames", "member: " + user(2));
+    admin.add("dn: " + tools, "objectClass: groupOfNames", "member: " + user(3));
+    try (LDAPConnection reader = logged.clinic.as(READER)) {
+      assertOnlyStops(
+          reader,
+          () ->
+              admin.add(
+                  "dn: " + rule,
+                  "objectClass: ratchetReadRule",
+                  "ratchetAttribute: carLicense",
+                  "member: " + fleet));
+
+      long from = lastNumber() + 1;
+      join(fleet, user(4));
+      join(tools, user(READER));
+      assertThat(told(reader, from)).hasSize(2);
+
+      assertOnlyStops(reader, () -> join(fleet, tools));
+      assertOnlyStops(reader, () -> join(fleet, user(READER)));
+      assertOnlyStops(reader, () -> replace(rule, "ratchetAttribute", "homePhone"));
+      assertOnlyStops(reader, () -> admin.delete(rule));
+    }
+  }
+
+  private void assertOnlyStops(LDAPConnection reader, ThrowingCallable change) throws Exception {
+    long from = lastNumber() + 1;
+    assertThatCode(change).doesNotThrowAnyException();
+    assertThatThrownBy(() -> told(reader, from))
+        .hasFieldOrPropertyWithValue("resultCode", ResultCode.E_SYNC_REFRESH_REQUIRED);
+    assertThat(told(admin, from)).hasSize(1);
+    assertThat(told(reader, lastNumber() + 1)).isEmpty();
+  }
+
+  private void join(String group, String member) throws LDAPException {
+    admin.modify(group, new Modification(ModificationType.ADD, "member", member));
+  }
+
+  @Test
+  void anEntryBelowARenamedOneGetsItsNewNameBeforeItsNextChange() throws Exception {
+    admin.add("dn: " + CLOSED, "objectClass: organizationalUnit");
+    add("uid=a," + CLOSED);
+    add("uid=b," + CLOSED);
+    add("uid=c," + CLOSED);
+    long from = lastNumber() + 1;
+    String shut = "ou=shut," + BASE;
+    admin.modifyDN(CLOSED, "ou=shut", true);
+    replace("uid=a," + shut, "sn", "y");
+    admin.delete("uid=b," + shut);
+    admin.modifyDN("uid=c," + shut, "uid=d", true);
+
+    assertThat(told(admin, from))
+        .containsExactly(
+            "modrdn " + CLOSED + " ou=shut",
+            "modrdn uid=a," + CLOSED + " uid=a",
+            "modify uid=a," + shut + " replace: sn|sn: y|-|",
+            "modrdn uid=b," + CLOSED + " uid=b",
+            "delete uid=b," + shut,
+            "modrdn uid=c," + CLOSED + " uid=c",
+            "modrdn uid=c," + shut + " uid=d");
+  }
+
+  @Test
+  void aClientThatOnlyLooksAtTheRootNumbersNothing() throws Exception {
+    replace(user(2), "sn", "y");
+    try (LDAPConnection other = logged.clinic.as(2)) {
+      assertThat(other.getEntry("", "lastChangeNumber").getAttributeValue("lastChangeNumber"))
+          .isEqualTo("0");
+    }
+    assertThat(admin.getEntry("", "+").getAttributeValue("lastChangeNumber")).isEqualTo("0");
+    assertThat(admin.getEntry("", "*").hasAttribute("lastChangeNumber")).isFalse();
+    // This library names the numbers too, beside "+".
+    assertThat(admin.getRootDSE().getLastChangeNumber()).isZero();
+    assertThat(logged.cuts.latest()).isNull();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.changelog.LogEdit;
 import dev.ratchet.changelog.LogRecord;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.DerivedAttributes;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.Tombstone;
@@ -78,7 +79,7 @@ final class LogEntries {
             BuiltInEntries.CHANGE_LOG.child(Rdn.of(NUMBER + "=" + number)), attributes);
     Entry target = access.isUnderRules() || access.trail().hasRules() ? find(given.entry()) : null;
     LogRecord record = access.isUnderRules() ? asSeen(given, target) : given;
-    if (record == null) {
+    if (record == null || record.kind() == LogRecord.Kind.RULES) {
       return new Shown(entry, null, List.of());
     }
     put(attributes, "targetDN", record.name().dn());
@@ -94,6 +95,7 @@ final class LogEntries {
         }
       }
       case DELETE -> put(attributes, "changeType", "delete");
+      case RULES -> {}
       case RENAME, RENAME_KEEPING_VALUES -> {
         Dn newDn = Dn.of(Objects.requireNonNull(record.newName()).dn());
         put(attributes, "changeType", "modrdn");
@@ -105,6 +107,20 @@ final class LogEntries {
       }
     }
     return new Shown(entry, target, types);
+  }
+
+  /** Whether the caller may since see more or less of entries that have no record. */
+  boolean changesSight(LogRecord record) {
+    if (record.kind() == LogRecord.Kind.RULES) {
+      return !access.rights().administrator();
+    }
+    return access.isUnderRules()
+        && record.edits().stream()
+            .filter(edit ->
+                edit.verb() != LogEdit.Verb.REPLACE
+                    && DerivedAttributes.memberKind(schema.attr(edit.attribute())) != null)
+            .flatMap(edit -> edit.values().stream())
+            .anyMatch(member -> access.isAdmittedThrough(record.entry(), member.entry()));
   }
 
   private @Nullable Entry find(long id) {

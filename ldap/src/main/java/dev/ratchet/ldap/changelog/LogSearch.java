@@ -65,6 +65,7 @@ public final class LogSearch {
   private final boolean isOfRoot;
   private final boolean isOfOne;
   private final boolean testsChanges;
+  private final boolean goesOnFromNumber;
   private final @Nullable Page page;
   private boolean owesContainer;
   private long next;
@@ -74,13 +75,18 @@ public final class LogSearch {
   private long heldBytes;
   private int sent;
 
-  /** Whether the search is one of these. */
-  public static boolean takes(ServingRun run, Dn base, Scope scope, Selection selection) {
+  /**
+   * Whether the search is one of these. Libraries name the numbers beside "+" for any client that
+   * looks at the root DSE, which must not wait for them.
+   */
+  public static boolean takes(ServingRun run, Dn base, Scope scope, EntryWriter writer) {
+    Selection selection = writer.selection();
     return base.isRoot()
         ? run.serverEntries.changeLog != null
             && scope == Scope.BASE
             && run.replica.format() >= Format.SIXTH
-            && (selection.names("firstChangeNumber") || selection.names("lastChangeNumber"))
+            && (selection.singlesOut("firstChangeNumber") || selection.singlesOut("lastChangeNumber"))
+            && writer.access().followsChanges()
         : isInLog(run, base);
   }
 
@@ -124,6 +130,7 @@ public final class LogSearch {
     boolean includesBase = query.scope() == Scope.BASE || query.scope() == Scope.SUBTREE;
     NumberRange range =
         isOfRoot ? NumberRange.ALL : isOfOne ? rangeOf(base) : NumberRange.of(given);
+    goesOnFromNumber = range.from() != LogSource.OLDEST;
     next = range.from();
     last = range.to();
     if (!isOfRoot && (isOfOne ? !includesBase : query.scope() == Scope.BASE)) {
@@ -217,7 +224,10 @@ public final class LogSearch {
       } else if (out.size() >= BerWriter.CHUNK_BYTES || System.nanoTime() - deadline > 0) {
         return null;
       } else if (unsent.hasNext()) {
-        if (!offer(entries.show(next++, unsent.next()), out)) {
+        LogRecord record = unsent.next();
+        if (goesOnFromNumber && entries.changesSight(record)) {
+          throw cannotGoOn("the read rules have changed at " + next);
+        } else if (!offer(entries.show(next++, record), out)) {
           return new LdapReply(ResultCode.SIZE_LIMIT_EXCEEDED, "");
         }
       } else if (answer(RECORDS_A_READ) instanceof Slice slice) {
@@ -257,13 +267,15 @@ public final class LogSearch {
     return Slice.failed(Slice.Status.UNSURE);
   }
 
+  private static LDAPException cannotGoOn(String cause) {
+    return new LDAPException(
+        ResultCode.E_SYNC_REFRESH_REQUIRED,
+        cause + "; note lastChangeNumber, and read all entries again");
+  }
+
   private void take(Slice slice) throws LDAPException {
     switch (slice.status()) {
-      case OUT_OF_RANGE ->
-          throw new LDAPException(
-              ResultCode.E_SYNC_REFRESH_REQUIRED,
-              "the change log cannot go on from %d; note lastChangeNumber, and read all entries again"
-                  .formatted(slice.from()));
+      case OUT_OF_RANGE -> throw cannotGoOn("the change log cannot go on from " + slice.from());
       case LACKING, UNSURE ->
           throw new LDAPException(
               ResultCode.BUSY, "no server in reach can tell what follows that number; try again");

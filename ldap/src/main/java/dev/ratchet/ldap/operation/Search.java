@@ -406,7 +406,7 @@ public final class Search {
       com.unboundid.ldap.sdk.Filter given, Schema schema, EntryWriter writer, BerWriter out)
       throws LDAPException {
     Dn dn = query.baseDn();
-    if (LogSearch.takes(run, dn, query.scope(), writer.selection())) {
+    if (LogSearch.takes(run, dn, query.scope(), writer)) {
       log = new LogSearch(run, request, query, given, writer);
       audit.asks(log.filter());
       if (request.control(RequestControl.SORT) instanceof LdapRequest.Given sort

@@ -93,9 +93,11 @@ public final class BuiltInEntries {
     put(attributes, "highestCommittedUSN", List.of(Long.toString(highestUsn)));
     put(attributes, "supportedSASLMechanisms", security.sasl().mechanisms());
     if (changeLog != null) {
-      put(attributes, "changelog", List.of(CHANGE_LOG.toString()));
-      put(attributes, "firstChangeNumber", List.of(Long.toString(firstChange)));
-      put(attributes, "lastChangeNumber", List.of(Long.toString(lastChange)));
+      // The standard schema lacks these, and would take them for user attributes.
+      Schema schema = directory.schema();
+      put(attributes, schema.attr("changelog"), List.of(CHANGE_LOG.toString()));
+      put(attributes, schema.attr("firstChangeNumber"), List.of(Long.toString(firstChange)));
+      put(attributes, schema.attr("lastChangeNumber"), List.of(Long.toString(lastChange)));
     }
     return new BuiltInEntry(Dn.ROOT, attributes);
   }
@@ -140,7 +142,10 @@ public final class BuiltInEntries {
   }
 
   private static void put(Map<Attr, List<byte[]>> attributes, String name, List<String> values) {
-    attributes.put(
-        Schema.standard().attr(name), values.stream().map(text -> text.getBytes(UTF_8)).toList());
+    put(attributes, Schema.standard().attr(name), values);
+  }
+
+  private static void put(Map<Attr, List<byte[]>> attributes, Attr attr, List<String> values) {
+    attributes.put(attr, values.stream().map(text -> text.getBytes(UTF_8)).toList());
   }
 }

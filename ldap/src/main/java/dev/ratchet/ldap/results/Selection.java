@@ -102,9 +102,9 @@ public final class Selection {
     return allOperational || Arrays.stream(named).anyMatch(each -> each.key().equals(attr.key()));
   }
 
-  /** Whether it names the attribute, which "*" and "+" do not. */
-  public boolean names(String attribute) {
-    return Arrays.stream(named).anyMatch(each -> each.key().equalsIgnoreCase(attribute));
+  /** Whether it names the operational attribute, and does not ask for all of them. */
+  public boolean singlesOut(String attribute) {
+    return !allOperational && Arrays.stream(named).anyMatch(each -> each.key().equalsIgnoreCase(attribute));
   }
 
   /** Whether it names the attribute with the option {@code ;binary}. */

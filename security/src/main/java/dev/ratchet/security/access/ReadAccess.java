@@ -323,6 +323,15 @@ public final class ReadAccess implements Reader {
     return rights().administrator() || rights().grants().serviceAccount();
   }
 
+  /** Whether a read rule admits the caller for as long as the group has that member. */
+  public boolean isAdmittedThrough(long group, long member) {
+    return directory.get(caller.id()) instanceof Entry own
+        && (member == own.id() || LongStream.of(own.nestedGroups()).anyMatch(id -> id == member))
+        && directory.get(group) instanceof Entry held
+        && LongStream.of(held.nestedGroups())
+            .anyMatch(id -> rights().readRules().all().stream().anyMatch(rule -> rule.id() == id));
+  }
+
   /** {@link #entry}, for one that may be deleted. */
   public boolean follows(Entry entry) {
     return entry(entry)

@@ -2,6 +2,7 @@ package dev.ratchet.reference.route;
 
 import com.unboundid.ldap.sdk.Attribute;
 import com.unboundid.ldap.sdk.ChangeLogEntry;
+import com.unboundid.ldap.sdk.ChangeType;
 import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -47,6 +48,11 @@ final class LogCopy {
     }
     ChangeLogEntry change = new ChangeLogEntry(record);
     Entry entry = entries.get(uuid);
+    if (entry != null
+        && change.getChangeType() != ChangeType.ADD
+        && !entry.getDN().equals(change.getTargetDN())) {
+      throw new Mismatch("change log", "has another name for " + entry.getDN() + ":" + story);
+    }
     switch (change.getChangeType()) {
       case ADD -> {
         entries.put(uuid, new Entry(change.getTargetDN(), change.getAddAttributes()));
