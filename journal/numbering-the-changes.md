@@ -52,6 +52,7 @@ A *cut* says how far each run is numbered, and has an item for each number. An i
 - **A lifted read rule was silent.** A reader never got the entries that it uncovered. We had thought that one caller cannot be stopped, since all share the numbers. But the server that is asked can refuse to pass a number. A rule's change now gets a number of its own, and a search from a lower bound stops there unless an administrator makes it. It stops likewise at an edit that lets the caller into or out of an admitted group. Beginning the log again would have been less code, but stops administrators too and throws the records away.
 - **Looking at the root DSE began the numbering.** UnboundID's `getRootDSE` names both numbers beside `+`, and an anonymous client could do the same. Each then waited for a conditional write. Now only a caller who may read the log does that, and only without `+`. The price is that a consumer which polls with `+` must still search.
 - **The root's three attributes came with `*`, and not with `+`.** They were looked up in the standard schema, which lacks the supplied definitions.
+- **A hidden attribute's old values showed once its entry had left the rule's scope.** The parent of the record's time now has a say too. Judging by the old name as well would cover a unit that moves, but would hide values for good below a renamed unit that a deeper rule opens.
 - **The DNs that a copy had not been told** were those below a renamed unit. Their `modrdn` came at the end of the cut, after their other records in it. It now comes before the first.
 
 ## Measured

@@ -887,6 +887,10 @@
 
 - [One odd value stopped an OpenLDAP consumer](accented-gecos-stops-openldap-consumer.md)
 - [Any edit let a disabled account sign in on an OpenLDAP consumer](any-edit-opens-disabled-account-on-openldap.md)
+- [A look at the root DSE began the change log](change-log-begins-for-any-look-at-the-root.md)
+- [The change log was silent on a lifted read rule](change-log-is-silent-on-a-lifted-rule.md)
+- [The change log showed hidden values after a move](change-log-shows-hidden-values-after-a-move.md)
+- [The change log used a name before it told of it](change-log-uses-a-name-before-telling-it.md)
 - [A child of an alias stopped an OpenLDAP consumer](child-of-alias-stops-openldap-consumer.md)
 - [A consumer kept the hash of an account that had ended](consumer-keeps-the-hash-of-an-ended-account.md)
 - [Disabling by a flag stops an OpenLDAP consumer](disabling-by-flag-stops-an-openldap-consumer.md)

@@ -217,6 +217,25 @@ class ChangeLogSearchTest {
   }
 
   @Test
+  void aValueThatWasHiddenStaysSoWhenItsEntryMovesOn() throws Exception {
+    admin.add("dn: " + CLOSED, "objectClass: organizationalUnit");
+    admin.add(
+        "dn: cn=cars,cn=config",
+        "objectClass: ratchetReadRule",
+        "ratchetScope: " + CLOSED,
+        "ratchetAttribute: carLicense");
+    long from = lastNumber() + 1;
+    add("uid=ann," + CLOSED);
+    replace("uid=ann," + CLOSED, "carLicense", "hush");
+    admin.modifyDN("uid=ann," + CLOSED, "uid=ann", true, PEOPLE);
+    replace(ANN, "carLicense", "open");
+
+    try (LDAPConnection reader = logged.clinic.as(READER)) {
+      assertThat(String.join("\n", told(reader, from))).contains("open").doesNotContain("hush");
+    }
+  }
+
+  @Test
   void aChangeOfWhatAReaderMaySeeStopsThatReaderAlone() throws Exception {
     String rule = "cn=cars,cn=config";
     String fleet = "cn=fleet," + BASE;

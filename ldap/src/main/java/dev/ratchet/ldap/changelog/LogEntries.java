@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.changelog.LogEdit;
 import dev.ratchet.changelog.LogRecord;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.entry.DerivedAttributes;
 import dev.ratchet.directory.entry.Attribute;
+import dev.ratchet.directory.entry.DerivedAttributes;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.interop.ldif.LdifWriter;
@@ -178,6 +178,16 @@ final class LogEntries {
             && !(find(name.parent()) instanceof Entry parent && access.follows(parent)));
   }
 
+  /** A value that was written out of sight stays so, although its entry has moved since. */
+  private boolean hides(AttributeType type, LogRecord.Where name, Entry target) {
+    return !access.attribute(target, type)
+        || (name.parent() != target.parentId()
+            && find(name.parent()) instanceof Entry former
+            && !access.attribute(former, type)
+            && find(target.parentId()) instanceof Entry present
+            && access.attribute(present, type));
+  }
+
   private boolean hides(String dn) {
     return access.asSeen(Attribute.of(Types.MEMBER.attr(), List.of(dn.getBytes(UTF_8)))) == null;
   }
@@ -189,7 +199,7 @@ final class LogEntries {
     for (LogEdit edit : record.edits()) {
       Attr attr = schema.attr(edit.attribute());
       if (!LogEdit.covers(attr.type())
-          || (target != null && !access.attribute(target, attr.type()))) {
+          || (target != null && hides(attr.type(), record.name(), target))) {
         continue;
       }
       List<byte[]> values =

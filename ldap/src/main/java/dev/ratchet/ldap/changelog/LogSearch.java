@@ -85,7 +85,8 @@ public final class LogSearch {
         ? run.serverEntries.changeLog != null
             && scope == Scope.BASE
             && run.replica.format() >= Format.SIXTH
-            && (selection.singlesOut("firstChangeNumber") || selection.singlesOut("lastChangeNumber"))
+            && (selection.singlesOut("firstChangeNumber")
+                || selection.singlesOut("lastChangeNumber"))
             && writer.access().followsChanges()
         : isInLog(run, base);
   }

@@ -104,7 +104,8 @@ public final class Selection {
 
   /** Whether it names the operational attribute, and does not ask for all of them. */
   public boolean singlesOut(String attribute) {
-    return !allOperational && Arrays.stream(named).anyMatch(each -> each.key().equalsIgnoreCase(attribute));
+    return !allOperational
+        && Arrays.stream(named).anyMatch(each -> each.key().equalsIgnoreCase(attribute));
   }
 
   /** Whether it names the attribute with the option {@code ;binary}. */

@@ -1,0 +1,11 @@
+# The change log was silent on a lifted read rule
+
+**Found by.** A model, testing real servers after reading the code.
+
+**How it showed.** A rule that hid a unit was deleted. A reader went on from its number with success, and never got the unit's entries.
+
+**Cause.** Changes of `cn=config` had no numbers.
+
+**Fix.** A rule's change has a number, which only administrators read past: see [the design](../numbering-the-changes.md). A move that uncovers an attribute is still silent.
+
+**Test.** `ChangeLogSearchTest.aChangeOfWhatAReaderMaySeeStopsThatReaderAlone`.
