@@ -66,6 +66,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Whose read-only server is it?](whose-read-only-server.md)
 - [Running beside one release](one-release-back.md)
 - [Holders that lag](holders-that-lag.md)
+- [A quarter of the fleet was not ready](a-quarter-not-ready.md)
 - [Disks from before a `reopen`](reopened-histories.md)
 - [A panel grants short leases](a-panel-grants-short-leases.md)
 - [Writes during a heal](writes-during-a-heal.md)
@@ -319,7 +320,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What the servers add to a sign-in in the fleet](the-fleets-tail.md)
 - [What a turn of the core costs, and so a seed](cost-of-a-turn.md)
 - [What the checks excuse](what-the-checks-excuse.md)
-- [Where the time goes](where-the-time-goes.md): a site of 23, against its limits
+- [Where the time goes](where-the-time-goes.md): a site of 23 and the whole fleet, against their limits
 - [The final check of 0.6.0](final-check-of-0.6.0.md)
 - [The final check of 0.7.0](final-check-of-0.7.0.md)
 - [What the fixes of 0.7.0 cost in speed](cost-of-the-fixes-of-0.7.0.md)

@@ -890,6 +890,7 @@
 - [A look at the root DSE began the change log](change-log-begins-for-any-look-at-the-root.md)
 - [The change log was silent on a lifted read rule](change-log-is-silent-on-a-lifted-rule.md)
 - [The change log showed hidden values after a move](change-log-shows-hidden-values-after-a-move.md)
+- [The change log's attributes were indexed as references](change-log-types-were-indexed-as-references.md)
 - [The change log used a name before it told of it](change-log-uses-a-name-before-telling-it.md)
 - [A child of an alias stopped an OpenLDAP consumer](child-of-alias-stops-openldap-consumer.md)
 - [A consumer kept the hash of an account that had ended](consumer-keeps-the-hash-of-an-ended-account.md)
@@ -952,6 +953,7 @@
 - [A poll missed the children of a unit that was moved into a hidden tree](poll-misses-unit-moved-into-a-hidden-tree.md)
 - [A poll missed the changes that format 3 had not tidied](poll-misses-untidied-changes-after-an-upgrade.md)
 - [A poll missed a value that moved with a childless entry](poll-misses-value-below-a-childless-entry.md)
+- [A poll missed the values below a namesake that lost its name](poll-misses-values-below-a-namesake-that-loses-its-name.md)
 - [A poll missed the values below a unit that was renamed and deleted at once](poll-misses-values-below-a-unit-that-is-renamed-and-deleted.md)
 - [A poll by time missed changes after a read-only server's new copy](read-only-poll-by-time-misses-changes-after-a-new-copy.md)
 - [A restart that mended a fast clock hid changes from a poll](restart-that-mends-a-fast-clock-hides-changes-from-a-poll.md)
