@@ -162,8 +162,7 @@ class Strike:
                 raise RuntimeError(f"{process.server.name} is down or has no snapshot")
         probes = {process: self.rejoin_probe(process, "REVERT") for process in self.own}
         for probe in probes.values():
-            assert probe.stderr
-            probe.stderr.readline()  # It has saved a write, and waits for the outage.
+            await_line(probe, "to go down")  # It has saved a write.
         sleep_until(self.at)
         killed, outage = {}, {}
         for process in self.own:
@@ -200,19 +199,9 @@ class Strike:
         return {p.server.name: self.seconds_to_save(probes[p]) for p in probes}
 
     def seconds_to_save(self, probe: subprocess.Popen[str]) -> float:
-        assert probe.stderr
-        limit = threading.Timer(LONGEST_RECOVERY, probe.kill)
-        limit.start()
-        said = []
-        try:
-            for line in probe.stderr:
-                if found := re.search(r"saved a write after (\S+) s", line):
-                    self.checking.append(probe)
-                    return float(found[1])
-                said.append(line)
-        finally:
-            limit.cancel()
-        raise RuntimeError(one_line(*said) or NO_RECOVERY)
+        seconds = float(await_line(probe, r"saved a write after (\S+) s")[1])
+        self.checking.append(probe)
+        return seconds
 
     def rejoin_probe(
         self, process: ServerProcess, cause: str, *more: object
@@ -238,6 +227,22 @@ def outcome(probe: subprocess.Popen[str]) -> dict[str, Any]:
     if probe.returncode:
         raise RuntimeError(one_line(errors, results))
     return json.loads(results)
+
+
+def await_line(probe: subprocess.Popen[str], pattern: str) -> re.Match[str]:
+    """A probe that ends first has said why."""
+    assert probe.stderr
+    limit = threading.Timer(LONGEST_RECOVERY, probe.kill)
+    limit.start()
+    said = []
+    try:
+        for line in probe.stderr:
+            if found := re.search(pattern, line):
+                return found
+            said.append(line)
+    finally:
+        limit.cancel()
+    raise RuntimeError(one_line(*said) or NO_RECOVERY)
 
 
 def one_line(*texts: str) -> str:
