@@ -257,7 +257,7 @@ The others received about 50 records more than usual, and no entry. Their traffi
 `check` took 576 s on 20 servers, which were hashing at the same time. It found all five promises kept, and every entry as the backlog must leave it.
 Two clones closed their ports during their probes' searches, so those two samples are incomplete.
 
-**`verify` did not fit.** On 297 idle servers it compared 20,000 entries a second, which is 35 minutes, because all go through each slice together and the slowest had half of a machine.
+**`verify` did not fit.** On 297 idle servers it compared 20,000 entries a second, which is 35 minutes. The slowest had half of a machine, and [would have needed as long by itself](comparing-over-layers.md).
 So we stopped it, and had each server work out the digests of the same slices by itself. The first needed under 5 minutes, half needed 9, and 59 had not finished when the budget for it ran out after 13.
 Those 59 agreed with the others as far as they had come, which was 14M to 41M of 42.3M entries.
 
@@ -296,5 +296,38 @@ Applying 9,700 changes a second cost only 0.05 cores more than 3,000 did. So the
 **The small sites gave way first, which says little about a fleet.** Each of their servers had to take 1,550 writes a second, where one of 320 would take 31. One site's writes queued for 5.7 s at the median, and 15,817 failed. In the other, 26 sign-ins failed, and its clients' machine was overloaded.
 In all, 9,706 writes a second were saved.
 
-For Argon2id, each of three client machines ran the manual's HAProxy with `balance leastconn`. A second site with no delay took the other 2,785 writes, already hashed. The hospital was small, so that it could share the machines with an idle cluster.
+For Argon2id, each of three client machines ran the manual's HAProxy of that commit, with `balance leastconn`. A second site with no delay took the other 2,785 writes, already hashed. The hospital was small, so that it could share the machines with an idle cluster.
 **A third to a half of the servers failed `/ready` at any moment, with a quarter of their cores idle.** The balancer then gives new clients to the rest, and closes their connections if that lasts for 30 s.
+
+## Fourth table: a site of 23 again
+
+Commit c20c74fa, after more work on the heal, the rejoin and the round. The set-up is that of the second table, with uniform keys, but the hosts stole more: 12% at the median, and up to 64%.
+The backlog's site had three idle minutes to merge its layers, which it did not have then. Each case is one run, and no answer was wrong. With the two runs above it cost about 120 core-hours.
+
+| | Second table | Took | The limit | Target |
+|---|---|---|---|---|
+| A reverted server saves a write | 28.6, 28.2, 34.5 s | 15.6 and 15.8 s | 11.6 s, for 1,450 MB | 15: **missed** narrowly |
+| The site shows a four-hour backlog | 51.7 s | **77 s** for half of it, and 124 for the last | 11.4 s, for 1,429 MB | 25, and a promise of 60: **missed** |
+| It also shows what was written meanwhile | 81.4 s | **142 s** | 11.5 s | |
+| Its failed sign-ins and writes, in the whole load | 0 and 264 | 6 and 433 | | None: **missed** |
+| At rest, the quiet servers' write: median and p99 | 40 and 88 ms | 41 and 96 ms | 11 ms | A median of 21: **missed** |
+| Their sign-in p99, and a bare round trip's | 30 and 21 ms | 53 and 19 ms | | 61 |
+| The median server's cores | 1.37 | 1.48 | | 0.8: **missed** |
+| The same, eight minutes after the mount | 2.3 | 1.51, with 40M of 45M changes unfolded | | As at rest within 15 minutes |
+| The quiet servers' sign-in p99, three to nine minutes after it | 84 ms | 79 ms | | 1.5 times that at rest |
+
+| Phase | Half, s | 90% | Last | Computing | Kernel | Disk | Stolen | Idle | MB/s in | What it waited for |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Reverts: before the bytes | 1.2 | | 1.4 | 47, 48% | 20, 21% | 0% | 3, 6% | 25, 28% | 34, 40 | Its start and its gate |
+| Reverts: transfer | 14.0 | | 14.4 | 46, 51% | 25, 26% | 1% | 6, 7% | 17, 21% | 111, 114 | The link |
+| Reverts: until a saved write | 15.6 | | 15.8 | 60, 67% | 21, 22% | 1% | 3, 7% | 8, 10% | 28, 32 | Its own cores |
+| Heal: before the bytes | 4.0 | 4.6 | 5.0 | 26% | 26% | 1% | 16% | 31% | 23 | Its place in the chain |
+| Heal: transfer | 71.5 | 72.8 | 91.1 | 29% | 30% | 1% | 14% | 26% | 46 | A chain that kept breaking |
+| Heal: until it is shown | 76.9 | 84.3 | 123.7 | 31% | 21% | 1% | 12% | 35% | 7 | The site's last survey |
+| At rest | | | | 29% | 21% | 1% | 12% | 36% | 2 | The site's round |
+
+**A rejoin is now within 1.4 times its limit.** About 7 s of the gain come from fewer bytes, and 6 from the time after the last byte, which fell to 1.5 s.
+A third revert has no time. Its host stole 64%, and its server kept closing its port, so the probe ended before the revert.
+
+**The heal got worse,** because [servers gave way and began again](bugs/a-heal-begins-again-and-again.md). The last one's host stole 64% of its time, and the site did not wait for it.
+The run at rest came a minute after the one at 10,000 writes a second, so its servers were still merging and folding for 0.27 cores. It shows no gain, and cannot rule one out.

@@ -754,6 +754,7 @@
 
 ## Sites, leases and voters
 
+- [A heal began again and again](a-heal-begins-again-and-again.md)
 - [A lossy server votes its only mate out](a-lossy-server-votes-its-only-mate-out.md)
 - [A site saved alone while another site was in reach](a-site-saves-alone-beside-a-reachable-site.md)
 - [A stall or a new panel at a WAN cut holds up a server's reads (fixed)](a-stall-at-a-wan-cut-holds-up-reads.md)
