@@ -331,3 +331,6 @@ A third revert has no time. Its host stole 64%, and its server kept closing its 
 
 **The heal got worse,** because [servers gave way and began again](bugs/a-heal-begins-again-and-again.md). The last one's host stole 64% of its time, and the site did not wait for it.
 The run at rest came a minute after the one at 10,000 writes a second, so its servers were still merging and folding for 0.27 cores. It shows no gain, and cannot rule one out.
+
+**The checks.** `check` took 632 s on 27 servers, without the two on the worst hosts. It found nothing wrong in 2,624,069 saved writes, which include those at 10,000 a second. The heal's 60 s were missed, as above.
+The servers were not compared by `verify`, and the run with Argon2id had no `check`.
