@@ -269,7 +269,7 @@ class BrokenRulesTest extends BrokenRules {
         rule(
             "removing half of the voters holds up trims",
             ReplicasConverge.NAME,
-            "VoterHistoriesTest.survivorsThatAreSplitDoNotBothTrimOnceTheVotersAreRemoved",
+            "VoterHistoriesTest.survivorsThatKnowOfTheirSplitDoNotBothTrimOnceTheVotersAreRemoved",
             new Patch("Electorate", "2 * roster.present(set).size() <= set.size()", "false")),
         rule(
             "a pool needs both its keepers",

@@ -57,7 +57,16 @@ class VoterHistoriesTest {
 
   @Test
   void survivorsThatAreSplitDoNotBothTrimOnceTheVotersAreRemoved() {
-    Story story = splitByRemovals();
+    writeOnBothSidesAndHeal(splitByRemovals(0));
+  }
+
+  /** Neither side then takes the other's servers for new voters, so both could form a majority. */
+  @Test
+  void survivorsThatKnowOfTheirSplitDoNotBothTrimOnceTheVotersAreRemoved() {
+    writeOnBothSidesAndHeal(splitByRemovals(10));
+  }
+
+  private static void writeOnBothSidesAndHeal(Story story) {
     Fact ours = story.save("F");
     Fact theirs = story.save("G");
     for (int i = 0; i < 20; i++) {
@@ -76,7 +85,7 @@ class VoterHistoriesTest {
 
   @Test
   void survivorsThatAreSplitGetNoPoolsOnceTheVotersAreRemoved() {
-    Story story = splitByRemovals();
+    Story story = splitByRemovals(0);
 
     assertThat(story.getsPools("F") || story.getsPools("G")).isFalse();
 
@@ -85,7 +94,7 @@ class VoterHistoriesTest {
   }
 
   /** The sites FH and GI survive all the voters, and each has an operator remove those. */
-  private static Story splitByRemovals() {
+  private static Story splitByRemovals(int afterSeconds) {
     Story story = Story.inSites(3, 3, SHORT_RETENTION, Story.Setting.FEW_LAYERS, EQUAL_DRAWS);
     for (String site : List.of("site3", "site4", "east", "west", "east", "west")) {
       story.cluster.launch(site, new DiskImage());
@@ -97,6 +106,9 @@ class VoterHistoriesTest {
     List<String> dead = List.of("A", "B", "C", "D", "E");
     dead.forEach(server -> story.server(server).dieForGood());
     story.network("FH GI");
+    if (afterSeconds > 0) {
+      story.seconds(afterSeconds);
+    }
     for (String server : dead) {
       story.server("F").declareGone(story.server(server).address());
       story.server("G").declareGone(story.server(server).address());

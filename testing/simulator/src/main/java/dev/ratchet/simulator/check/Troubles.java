@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * How long something has really been wrong with the network or a machine, whatever the servers say.
@@ -173,7 +174,18 @@ final class Troubles {
   boolean keepsItsDeputies(String site) {
     Set<String> sites = longest.keySet();
     return sites.size() <= SITES_THAT_ALL_DEPUTISE
-        && sites.stream().anyMatch(other -> !other.equals(site) && stayedWell(Set.of(site, other)));
+        && sites.stream()
+            .anyMatch(other -> areApart(site, other) && stayedWell(Set.of(site, other)));
+  }
+
+  /** A site on the same storage can hold no second copy. */
+  private boolean areApart(String one, String other) {
+    return !one.equals(other)
+        && machinesOf(one).noneMatch(ours -> machinesOf(other).anyMatch(ours::sharesStorageWith));
+  }
+
+  private Stream<Machine> machinesOf(String site) {
+    return world.machines().stream().filter(it -> it.site().equals(site));
   }
 
   private boolean stayedWell(Set<String> sites) {

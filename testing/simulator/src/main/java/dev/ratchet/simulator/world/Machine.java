@@ -544,6 +544,11 @@ public final class Machine {
         && lossPercent == 0;
   }
 
+  public boolean sharesStorageWith(Machine other) {
+    String storage = settings.placement().storage();
+    return !storage.isEmpty() && storage.equals(other.settings.placement().storage());
+  }
+
   /** It takes effect at the next start. */
   public void place(Placement placement) {
     settings =
