@@ -16,7 +16,6 @@ import dev.ratchet.replication.wire.Message.LayerMessage;
 import dev.ratchet.replication.wire.Message.LayerRelease;
 import dev.ratchet.replication.wire.Message.LayerReply;
 import dev.ratchet.replication.wire.Message.LayersBusy;
-import dev.ratchet.replication.wire.Message.LayersLeft;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -74,7 +73,6 @@ public final class CatchUpPlanner {
       case LayerRelease _ -> supply.released(peer);
       case LayerReply reply -> fetch.received(peer, reply);
       case LayersBusy busy -> fetch.received(peer, busy);
-      case LayersLeft left -> fetch.received(peer, left);
       case Fetching news -> site.received(peer, news);
     }
   }
@@ -214,7 +212,7 @@ public final class CatchUpPlanner {
     if (fetch.laggingSource() instanceof Peer slow && leaves(slow)) {
       fetch.end();
     }
-    if (fetch.isUnderWay() || fetch.letsOthersPass() || goesOnReplaying()) {
+    if (fetch.isUnderWay() || goesOnReplaying()) {
       return;
     }
     Peer best = chooseSource();

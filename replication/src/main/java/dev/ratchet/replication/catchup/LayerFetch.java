@@ -21,7 +21,6 @@ import dev.ratchet.replication.wire.Message.LayerAsk;
 import dev.ratchet.replication.wire.Message.LayerRelease;
 import dev.ratchet.replication.wire.Message.LayerReply;
 import dev.ratchet.replication.wire.Message.LayersBusy;
-import dev.ratchet.replication.wire.Message.LayersLeft;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -77,7 +76,6 @@ final class LayerFetch {
   private final SiteFetches site;
   private final LayerSupply supply;
   private final Sources sources;
-  private final ChainPlace place;
   private final Deque<Unapplied> unapplied = new ArrayDeque<>();
   private final Map<String, Long> shunnedUntil = new HashMap<>();
   private final Map<String, Long> replayedUntil = new HashMap<>();
@@ -135,7 +133,6 @@ final class LayerFetch {
     this.pacing = pacing;
     this.layers = layers;
     this.site = site;
-    place = new ChainPlace(self, site);
     usnAtStart = log.lastUsn();
     vector = log.ledger().vector();
   }
@@ -180,20 +177,6 @@ final class LayerFetch {
     }
   }
 
-  void received(Peer peer, LayersLeft left) {
-    if (peer.equals(source) && left.question() == question && taken != null) {
-      place.measure(bytesLeft(taken) - left.bytes(), taken.gain.bytes());
-    }
-  }
-
-  private long bytesLeft(Taken fetch) {
-    return topUp == null ? fetch.gain.bytes() - layers.intake().bytes() : 0;
-  }
-
-  boolean letsOthersPass() {
-    return place.letsOthersPass();
-  }
-
   void received(Peer peer, LayerReply reply) {
     if (topUp != null) {
       topUp.received(peer, reply);
@@ -220,7 +203,6 @@ final class LayerFetch {
     } else {
       taken = new Taken(peer, offer, gain, self.now(), wastesWan(peer, offer, gain.count()));
       pace = new FetchPace(self, peers);
-      place.taken();
       healBeganAt = Math.min(healBeganAt, self.now());
       hasFiles = true;
       lackOfRoom = null;
@@ -341,9 +323,6 @@ final class LayerFetch {
     if (pace != null) {
       pace.measure(layers.intake());
     }
-    if (taken != null) {
-      supply.tellLeft(taken.offer, bytesLeft(taken));
-    }
     if (taken != null && topUp != null) {
       awaitSite(taken, topUp);
     }
@@ -363,14 +342,6 @@ final class LayerFetch {
         fail(source, "it sends nothing");
       } else if (pace != null && pace.hangs()) {
         release();
-      } else if (taken != null
-          && self.isServing()
-          && place.isTooSlow()
-          && !supply.borrower().isEmpty()) {
-        self.note(
-            Notice.CATCHING_UP, "this server copies too slowly, so it lets the others go first");
-        place.giveWay();
-        end();
       } else if (taken != null && isSlowerThanReplay(taken)) {
         self.note(Notice.CATCHING_UP, "the line is too slow for layers that are mostly held here");
         turnToReplay(source);
@@ -494,7 +465,6 @@ final class LayerFetch {
 
   private void forgetHeal() {
     healBeganAt = NEVER;
-    place.forget();
   }
 
   /** Not while the store needs them for a mount, which may be an earlier run's. */

@@ -18,7 +18,6 @@ import dev.ratchet.replication.record.Position;
 import dev.ratchet.replication.wire.Message.LayerAsk;
 import dev.ratchet.replication.wire.Message.LayerReply;
 import dev.ratchet.replication.wire.Message.LayersBusy;
-import dev.ratchet.replication.wire.Message.LayersLeft;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,7 +51,6 @@ final class LayerSupply {
   private final Map<Long, Optional<Layers.Sealed>> unanswered = new HashMap<>();
   private final SupplyPace pace;
   private long lastTicket;
-  private long nextTellAt;
 
   /** The end of an offer that has been topped up. Its borrowers keep nobody from the rest. */
   private @Nullable Position outdated;
@@ -143,18 +141,6 @@ final class LayerSupply {
         peer.send(new LayersBusy(loan.question, peer.address()));
         released(peer);
       }
-    }
-  }
-
-  /** Lets those that take an offer's files from here see whether they keep up. */
-  void tellLeft(LayerOffer offer, long bytes) {
-    if (log.ledger().format() >= Format.SIXTH && self.now() >= nextTellAt) {
-      nextTellAt = self.now() + self.timing().pulse();
-      loans.forEach((peer, loan) -> {
-        if (offer.end().equals(loan.passedOn)) {
-          peer.send(new LayersLeft(loan.question, bytes));
-        }
-      });
     }
   }
 

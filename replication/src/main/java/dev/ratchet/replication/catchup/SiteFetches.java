@@ -133,10 +133,6 @@ final class SiteFetches {
         .findFirst();
   }
 
-  boolean isAnySeeking() {
-    return heard.containsValue(Fetching.SEEKING);
-  }
-
   /** False while that mate is seeking, fetching or readying layers. */
   boolean isReady(Peer peer) {
     return heard.getOrDefault(peer, Fetching.NOTHING).ready();

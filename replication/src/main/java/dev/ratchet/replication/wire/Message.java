@@ -324,9 +324,6 @@ public sealed interface Message {
 
   record LayerRelease() implements LayerMessage {}
 
-  /** How many bytes of the offered files the sender has yet to fetch itself. It needs format 6. */
-  record LayersLeft(long question, long bytes) implements LayerMessage {}
-
   /**
    * Tells a site which layers the sender is fetching, and can pass on.
    *
