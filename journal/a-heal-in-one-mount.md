@@ -61,7 +61,8 @@ A slow server also held up all behind it, unless it fell below 16 MB/s.
 |---|---|
 | Its borrower goes to the server before it | Not built. Those two would share one link, so both would be slow. |
 | A tree | Not built. Each of two children gets half of a link. |
-| **It gives up its fetch, lets the others form the chain again, and joins the end** | Built, as `ChainPlace`. It keeps its files. |
+| It gives up its fetch, lets the others form the chain again, and joins the end | Built, as `ChainPlace` (8030ed29). It won in the simulator and on the rig, [lost on real machines](bugs/a-heal-begins-again-and-again.md), and was taken out. |
+| **Leave the chain as it is** | Chosen for now. |
 
 A relay tells its borrower how much it lacks itself. The borrower gives way once its lag has grown by a tenth of the files, for a second, and only once in a heal. The lag itself will not do, since a server that starts late on a full link never makes that up.
 The first server of a chain has nobody to compare itself with, so a slow one still sets the pace.

@@ -1110,6 +1110,7 @@
 - [A few letters do not match their capitals](a-few-letters-do-not-match-their-capitals.md)
 - [A server whose disk hung kept its loan or slot](a-hung-borrower-kept-its-loan.md)
 - [A server that was left out asked without a pause](a-server-that-was-left-out-asked-without-pause.md)
+- [A slow server holds up its chain](a-slow-server-holds-up-its-chain.md)
 - [An account with two values of nsAccountLock signed in](account-with-two-values-of-nsaccountlock-signs-in.md)
 - [An add erased values that were imported under an alias](add-erases-values-imported-under-an-alias.md)
 - [An added user was no person, or was refused](added-user-is-no-person-or-is-refused.md)

@@ -1,6 +1,6 @@
 # A heal began again and again
 
-**Found by.** A model, in a [trial on separate machines](../where-the-time-goes.md#fourth-table-a-site-of-23-again) of commit c20c74fa. It is open. 0.7.0 has no such rule.
+**Found by.** A model, in a [trial on separate machines](../where-the-time-goes.md#fourth-table-a-site-of-23-again) of commit c20c74fa. No release had it.
 
 **How it showed.** A site of 23 needed 77 s for 1,429 MB over 1 Gbit/s, against a promise of 60. The median machine received 3,101 MB. All servers but two began a fetch 8 to 19 times.
 
@@ -15,5 +15,7 @@ The two first servers mounted after 38 and 42 s, and twenty others after 74. Mea
 
 **Why the rig did not show it.** We guess that its first server passes bytes on as fast as it gets them. That was not checked.
 
-**What is needed.** A server that gives way, and those behind it, must stay with the offer that the site's first server has. And a server should give way only if its sender had to wait for it.
-Without the rule, a heal of 2,200 MB took 52 s on such machines, although one of them was slow. There is no test for this yet.
+**Fix.** The rule was taken out, with its message. That has not run on real machines, and [a slow server holds up its chain](a-slow-server-holds-up-its-chain.md) again.
+
+**What another try would need.** A server that gives way, and those behind it, must stay with the offer that the site's first server has. And a server should give way only if its sender had to wait for it.
+Without the rule, a heal of 2,200 MB took 52 s on such machines, although one of them was slow. No test shows this fault.

@@ -1,7 +1,6 @@
 package dev.ratchet.replication.catchup;
 
 import dev.ratchet.model.Change;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Vector;
