@@ -3,6 +3,7 @@ package dev.ratchet.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.Attribute;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.Modification;
@@ -50,6 +51,7 @@ class GeneratedBacklogTest {
     Path ldif = folder.resolve("hospital.ldif");
     Programs.ratchet("bench", "generate", "--entries", 5000, "--out", ldif).ok();
     try (Cluster cluster = Cluster.up("--servers", 2, "--ldif", ldif)) {
+      addAndDeleteTwice(cluster);
       String load = "bench shift --entries 5000 --writes 400 --reads 1 --seconds 2 --warm-up 1";
       cluster.ratchet((Object[]) load.split(" ")).ok();
       resetTwiceInOneSecond(cluster);
@@ -64,8 +66,23 @@ class GeneratedBacklogTest {
       Set<String> generated = Set.copyOf(all.subList(real.size(), all.size()));
 
       assertThat(real).containsAll(generated);
+      assertThat(real).filteredOn(shape -> shape.contains("FIRST_ADD")).hasSize(1);
       // The rest are such as the first add of all, or a member's return to a group.
       assertThat(real).filteredOn(generated::contains).hasSizeGreaterThan(real.size() * 9 / 10);
+    }
+  }
+
+  /**
+   * A cluster's first add and first delete are spelled differently, and so is each that races them.
+   * The second delete is an ordinary one, which a short load makes only by chance.
+   */
+  private static void addAndDeleteTwice(Cluster cluster) throws IOException, LDAPException {
+    try (LDAPConnection client = cluster.connect("s0")) {
+      for (String name : List.of("first", "second")) {
+        String dn = "cn=" + name + "," + Cluster.BASE;
+        Cluster.untilTaken(() -> client.add(dn, new Attribute("objectClass", "device")));
+        client.delete(dn);
+      }
     }
   }
 
