@@ -241,7 +241,7 @@ final class Cutter {
 
   private void rename(Event event) {
     long id = event.entry();
-    Stamp winner = places.state(id).nameStamp();
+    Stamp winner = places.state(id).givenStamp();
     Standing from = places.of(id);
     Name name = Objects.requireNonNull(event.newName());
     Standing to = standingFor(id, name);

@@ -158,7 +158,7 @@ final class Places {
   /** Whether a change that follows this cut has added, renamed, deleted or undeleted it. */
   boolean movesLater(long id) {
     EntryState state = state(id);
-    return !after.covers(state.nameStamp())
+    return isNamedAfter(state, after)
         || state.deletions().stream().anyMatch(each -> !after.covers(each.stamp()))
         || (hasReturned(state)
             && past(id).stream().anyMatch(event -> !after.covers(event.stamp())));
@@ -205,8 +205,13 @@ final class Places {
         hasReturned(state)
             ? wasLive(id, point)
             : state.deletions().stream().noneMatch(each -> point.covers(each.stamp()));
-    boolean renamedLater = !point.covers(state.nameStamp()) && FormerNames.wasEverRenamed(state);
+    boolean renamedLater = isNamedAfter(state, point) && FormerNames.wasEverRenamed(state);
     return Standing.of(renamedLater ? nameAt(id, point).orElse(written) : written, born && kept);
+  }
+
+  /** An undelete claims a name anew, and a rename that it had not seen still says which. */
+  private static boolean isNamedAfter(EntryState state, Frontier point) {
+    return !point.covers(state.nameStamp()) || !point.covers(state.givenStamp());
   }
 
   private static boolean hasReturned(EntryState state) {

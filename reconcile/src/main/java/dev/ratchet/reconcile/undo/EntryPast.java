@@ -4,6 +4,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.history.ValueChange.Form;
+import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.change.MemberKind;
@@ -43,6 +44,7 @@ final class EntryPast {
 
   private boolean isNameConcerned;
   private @Nullable Event renamedBy;
+  private final Set<Stamp> voidReturns = new HashSet<>(0);
 
   EntryPast(long entry, EntryEvents events, UndoScope scope, Directory directory) {
     this.events = events;
@@ -82,6 +84,9 @@ final class EntryPast {
     boolean isVoid = events.isVoid(event);
     Name givenUp = !isVoid && isNameDue && deletesOldName(event) ? name : null;
     followName(event, isVoid && event.kind() != Event.Kind.ADD, isConcerned);
+    if (event.kind() == Event.Kind.UNDELETE && isVoid && isConcerned) {
+      voidReturns.add(event.stamp());
+    }
     boolean bearsOnAll = event.kind() == Event.Kind.UNDELETE || event.kind() == Event.Kind.RENAME;
     if (event.stamp().timeMillis() >= sinceMillis) {
       lapses.take(event, isVoid);
@@ -184,6 +189,11 @@ final class EntryPast {
   /** The name that it is to have. Null unless a void change has had the last word on that. */
   @Nullable Name formerName() {
     return isNameDue && isNameConcerned ? name : null;
+  }
+
+  /** Whether that claim of a name is an undelete's that only made up for a void delete. */
+  boolean isVoidReturn(Stamp claim) {
+    return voidReturns.contains(claim) && life.keptFor() == null;
   }
 
   /** The last rename by which someone wrote over a void one. */

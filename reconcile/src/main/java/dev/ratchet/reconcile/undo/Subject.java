@@ -92,7 +92,10 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past, Joint
 
   /** The name that it is to be given, or null for none. A conflict may have taken its own. */
   @Nullable Name newName() {
-    Name former = past.formerName();
+    Name former =
+        past.formerName() == null && past.isVoidReturn(entry.state().nameStamp())
+            ? entry.name()
+            : past.formerName();
     return switch (fate) {
       case GOES -> null;
       case RETURNS -> former == null || entry.marked() ? entry.name() : former;
