@@ -34,6 +34,7 @@ final class SiteFetches {
 
   void received(Peer peer, Fetching news) {
     heard.put(peer, news);
+    peer.setFetches(!news.ready());
     if (news.end() == null && peer.equals(steady)) {
       steady = null;
     }
@@ -135,6 +136,6 @@ final class SiteFetches {
 
   /** False while that mate is seeking, fetching or readying layers. */
   boolean isReady(Peer peer) {
-    return heard.getOrDefault(peer, Fetching.NOTHING).ready();
+    return !peer.fetches();
   }
 }

@@ -47,6 +47,7 @@ public final class Peer {
   private boolean neighbour;
   private boolean closed;
   private boolean holdsSeedSlot;
+  private boolean fetches;
   private long durableUsn;
   private long sightedUsn = -1;
   private long heardAt;
@@ -321,6 +322,15 @@ public final class Peer {
   /** Whether its last word was that it serves, however long ago that was. */
   public boolean saidServing() {
     return theirPulse.serving();
+  }
+
+  /** Whether this mate has said that it is seeking, fetching or readying layers. */
+  public boolean fetches() {
+    return fetches;
+  }
+
+  public void setFetches(boolean now) {
+    fetches = now;
   }
 
   /** Whether its run has fetched back any votes that an unseen revert took from it. */

@@ -121,8 +121,10 @@ final class MemberChanges {
     return agree(list, inReach, vouched);
   }
 
+  /** A newcomer that fetches layers may take no change until it has mounted them. */
   private boolean canAnswer(Peer peer) {
     return !peer.isSuspect()
+        && (!peer.fetches() || lists.members().contains(peer.address()))
         && !peer.isEmpty()
         && (peer.isLocal() ? peer.quietMillis() < self.timing().rescue() : peer.isInReach());
   }

@@ -124,6 +124,31 @@ class SickHoldersTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"READYING", "FETCH_SYNC", "slow"})
+  void aSiteOfTwoSavesWhileItsDroppedMemberFetchesWhatItMissed(String fault) {
+    found(4, 2, RETENTION_MILLIS);
+    cutAndWrite(5 * HEAL_BACKLOG);
+    Machine sound = far.getFirst();
+    Machine behind = far.getLast();
+    int changes = near.getFirst().entries().cardinality();
+    behind.pause();
+    cluster.heal();
+    assertThat(cluster.runUntil(() -> sound.entries().cardinality() >= changes, 30 * SECOND))
+        .isTrue();
+    cluster.run(5 * SECOND);
+
+    afflict(behind, fault);
+    behind.resume();
+
+    for (int second = 0; second < 15; second++) {
+      cluster.run(SECOND);
+      SimRequest write = cluster.send(sound, new SimSession(), SimEdit.Kind.MODIFY, 0);
+      assertThat(cluster.runUntil(write::succeeded, 2 * SECOND)).as("write %d", second).isTrue();
+    }
+    cluster.settle();
+  }
+
+  @ParameterizedTest
   @CsvSource({"SEAL, 25", "UPLOAD, 25", "lossy, 30"})
   void aSiteHealsThoughItsSourceIsSick(String fault, int seconds) {
     found(6, 2, RETENTION_MILLIS);
