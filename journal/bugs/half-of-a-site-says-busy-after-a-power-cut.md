@@ -6,6 +6,6 @@
 
 **Cause.** Nothing shows that the restarted voter has not forgotten a vote by which the missing server went on alone.
 
-**Open.** [Waits that no rule ends](../waits-that-no-rule-ends.md) has the attempts.
+**A limit.** [Waits that no rule ends](../waits-that-no-rule-ends.md) has the attempts.
 
 **Test.** `known-issues/leases/half-of-a-site-says-busy-after-a-power-cut.py`, expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** Recording goes on after a limit is turned off. A limit keeps its start only after a gap of under half its length, so the shortest one that can still return is twice the gap, and sign-ins are recorded as finely as that one needs. The writes thin out to one a week for each account.
 
-**Left.** A policy in the recycle bin is not read, so sign-ins go unrecorded while the only policy with a limit is deleted. If it is soon undeleted, the same can happen.
+**Left.** A policy in the recycle bin is not read, so sign-ins go unrecorded while the only policy with a limit is deleted. If it is soon undeleted, the same can happen. `known-issues/signin/sign-in-is-not-recorded-while-the-idle-limit-is-in-the-bin.py` shows that.
 
 **Test.** `BarUndoTest.aSignInWhileTheLimitWasBrieflyOffCounts`.

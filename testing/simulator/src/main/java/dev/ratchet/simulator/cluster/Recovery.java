@@ -175,7 +175,7 @@ final class Recovery {
   }
 
   /**
-   * A known issue: a damaged disk and a suspect witness wait for each other, since neither can tell
+   * A stated limit: a damaged disk and a suspect witness wait for each other, since neither can tell
    * whether that witness ever had the damaged end.
    */
   private boolean waitsForASuspect(Machine damaged) {
