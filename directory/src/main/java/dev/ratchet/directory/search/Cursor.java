@@ -47,7 +47,7 @@ public final class Cursor {
   private final Access access;
 
   private FirstCandidates head;
-  private boolean guessedScope;
+  private @Nullable Supplier<Candidates> choice;
   private BiPredicate<Entry, Attr> wanted = (_, _) -> false;
   private @Nullable Candidates candidates;
   private @Nullable CandidateFilter candidateFilter;
@@ -271,10 +271,13 @@ public final class Cursor {
   /** False if there is a new head instead. */
   private boolean nextBatch() {
     if (candidates == null || candidateFilter == null) {
-      candidates = choose();
-      if (candidates == null) {
-        return false;
+      if (choice == null) {
+        choice = choose();
+        if (head.hasNext()) {
+          return false;
+        }
       }
+      candidates = choice.get();
       candidateFilter =
           new CandidateFilter(published, this::matches, (entry, attr) -> wanted.test(entry, attr));
     }
@@ -288,10 +291,10 @@ public final class Cursor {
   }
 
   /**
-   * Tries the cheap ways to find few candidates, by filter and by scope, before the dear ones. Null
-   * if it has found a new head, and must be asked again after that.
+   * Tries the cheap ways to find few candidates, by filter and by scope, before the dear ones. It
+   * may find a new head, so what it chooses is made only once that is used up.
    */
-  private @Nullable Candidates choose() {
+  private Supplier<Candidates> choose() {
     boolean indexed = Planner.indexed(published, filter, false);
     Planner planner = new Planner(lookup, SELECTIVE, false);
     IdStream stream = lasting(() -> plan(planner));
@@ -304,28 +307,36 @@ public final class Cursor {
       IdStream.Replay replay = new IdStream.Replay(stream);
       stream = replay;
       if (replay.endsWithin(SELECTIVE)) {
-        return new Candidates.Indexed(replay, 0);
+        return () -> new Candidates.Indexed(replay, 0);
       }
     }
     extent = extent != null ? extent : extents.remember(question, walk().extent(small));
     boolean vast = extent == Extent.VAST;
     if (extent == Extent.SMALL || (!vast && !indexed)) {
-      return walk();
-    } else if (indexed && base.id() != EntryId.BASE && !guessedScope) {
-      guessedScope = true;
+      return this::walk;
+    }
+    IdStream cheap = stream;
+    if (indexed && base.id() != EntryId.BASE) {
       ImportedScope likely = new ImportedScope(published, base.id());
-      head =
-          planner.skipped() instanceof Planner.Span span
-              ? FirstCandidates.either(likely.firstEntries(), () -> likely.firstOf(span))
-              : stream == null ? head : FirstCandidates.partial(likely.firstOf(stream));
-      return null;
+      if (planner.skipped() instanceof Planner.Span span) {
+        head = FirstCandidates.either(likely.firstEntries(), () -> likely.firstOf(span));
+      } else if (cheap != null) {
+        head = FirstCandidates.partial(likely.firstOf(cheap));
+        // A stream only goes forward, and the guess has read far into this one.
+        return () -> many(lasting(() -> plan(new Planner(lookup, SELECTIVE, false))), vast);
+      }
     }
-    if (stream != null) {
+    return () -> many(cheap, vast);
+  }
+
+  /** For a search that neither its cheap terms nor its scope narrow to a few entries. */
+  private Candidates many(@Nullable IdStream cheap, boolean vast) {
+    if (cheap != null) {
       return limited
-          ? new Candidates.Hedged(stream, () -> lasting(this::planAtLength))
-          : new Candidates.Indexed(stream, 0);
+          ? new Candidates.Hedged(cheap, () -> lasting(this::planAtLength))
+          : new Candidates.Indexed(cheap, 0);
     }
-    stream = lasting(this::planAtLength);
+    IdStream stream = lasting(this::planAtLength);
     return stream != null
         ? new Candidates.Indexed(stream, 0)
         : vast ? new Candidates.Scan() : walk();
