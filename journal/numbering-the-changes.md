@@ -37,7 +37,7 @@ A *cut* says how far each run is numbered, and has an item for each number. An i
 
 **After a whole restore** nobody knows how many numbers were given out. A bound by time and rate would be exact, but at 10,000 a second a backup of three days would pass 2^31. So the log jumps by 100 to 400 million, at random, and the manual gives the limit.
 
-**Rights** are applied by the server that is asked. A record must pass by its entry as it is now, and by its names.
+**Rights** are applied by the server that is asked. [Their design](stopping-a-reader.md) came later.
 
 ## What we got wrong
 
@@ -77,4 +77,4 @@ Five servers in two sites took 4,970 writes on 100 names, through a partition, f
 
 - Numbering a backlog takes one thread, and half of that reads each entry's state.
 - A new attribute stops every consumer, as it does the feed's, though most new ones change no entry.
-- In the model a list stands in for the owner, and only the administrator reads.
+- In the model a list stands in for the owner, and only the administrator reads. `ChangeLogRightsTest` has the other readers, on one server.

@@ -6,6 +6,6 @@
 
 **Cause.** Changes of `cn=config` had no numbers.
 
-**Fix.** A rule's change has a number, which only administrators read past: see [the design](../numbering-the-changes.md). A move that uncovers an attribute is still silent.
+**Fix.** A rule's change has a number, which only `cn=admin` reads past: see [the design](../stopping-a-reader.md).
 
 **Test.** `ChangeLogSearchTest.aChangeOfWhatAReaderMaySeeStopsThatReaderAlone`.

@@ -6,6 +6,6 @@
 
 **Cause.** Attributes were judged only by where the entry is now.
 
-**Fix.** The parent of the record's time must show the attribute too. The values still show if that parent has itself moved out of the scope.
+**Fix.** The name of the record's time must show the attribute too.
 
 **Test.** `ChangeLogSearchTest.aValueThatWasHiddenStaysSoWhenItsEntryMovesOn`.

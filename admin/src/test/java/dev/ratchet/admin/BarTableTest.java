@@ -15,15 +15,11 @@ import dev.ratchet.admin.desk.DeskActions;
 import dev.ratchet.admin.desk.DeskView;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.history.Event;
 import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
-import dev.ratchet.history.Page;
-import dev.ratchet.history.Query;
 import dev.ratchet.interop.exporting.ExportWarning;
 import dev.ratchet.interop.exporting.Exporter;
 import dev.ratchet.model.Format;
-import dev.ratchet.model.Stamp;
 import dev.ratchet.readonly.source.Redaction;
 import dev.ratchet.reconcile.api.Undoing;
 import dev.ratchet.reconcile.recover.BackupEntries;
@@ -55,7 +51,6 @@ import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -416,18 +411,8 @@ class BarTableTest extends TwoStores {
             }
 
             @Override
-            public Page page(Query query) {
-              return store.page(query);
-            }
-
-            @Override
-            public void scan(long sinceMillis, Consumer<Event> visitor) {
-              store.scan(sinceMillis, visitor);
-            }
-
-            @Override
-            public boolean holds(Stamp stamp) {
-              return store.holds(stamp);
+            public HistoryStore store() {
+              return store;
             }
           };
       history.catchUp();

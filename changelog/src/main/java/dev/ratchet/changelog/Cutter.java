@@ -2,10 +2,7 @@ package dev.ratchet.changelog;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.entry.EntryFinder;
-import dev.ratchet.directory.entry.ShownEnds;
-import dev.ratchet.directory.recycle.RecycleBin;
-import dev.ratchet.directory.recycle.Tombstone;
+import dev.ratchet.directory.recycle.PastEntries;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.EventText;
 import dev.ratchet.history.History;
@@ -16,7 +13,7 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
-import dev.ratchet.security.policy.ReadRule;
+import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Name;
@@ -42,6 +39,9 @@ final class Cutter {
   /** Beyond this many, reading the whole directory again is the lesser load. */
   private static final int MAX_ITEMS = 200_000;
 
+  /** A DN, and the entry that it lies directly below. */
+  private record Where(String dn, long parent) {}
+
   private final Directory directory;
   private final HistoryStore store;
   private final Frontier before;
@@ -52,11 +52,11 @@ final class Cutter {
   private final Values values;
   private final Beliefs beliefs;
   private final Set<Long> displaced;
-  private final Dn lostAndFound;
+  private final RightsChanges rights;
   private final List<Item> items = new ArrayList<>();
 
   /** The name under which the copy has last heard of each entry. */
-  private final Map<Long, LogRecord.Where> told = new HashMap<>();
+  private final Map<Long, Where> told = new HashMap<>();
 
   /** The entries that values may have named, and that have moved, gone or come back. */
   private final Set<Long> moved = new LinkedHashSet<>();
@@ -67,23 +67,22 @@ final class Cutter {
   private final Set<Long> named = new HashSet<>();
 
   Cutter(
-      Directory directory,
+      Configuration configuration,
       History history,
-      HistoryStore store,
       Frontier before,
       Backlog backlog,
       long nowMillis) {
-    this.directory = directory;
-    this.store = store;
+    store = history.store();
     this.before = before;
     this.backlog = backlog;
     this.nowMillis = nowMillis;
+    directory = configuration.directory();
     after = before.plus(new Frontier(backlog.heads(), Map.of(), Set.of()));
     places = new Places(directory, history, before, after);
     values = new Values(directory, places, new EventText(directory));
     beliefs = new Beliefs(directory.schema());
     displaced = places.displaced();
-    lostAndFound = RecycleBin.lostAndFound(directory);
+    rights = new RightsChanges(configuration, places, values);
   }
 
   /** Its frontier is a step. */
@@ -110,6 +109,9 @@ final class Cutter {
     carryDescendants();
     doubtReferrers();
     correctValues();
+    rights.record(nowMillis).map(Item::whole).ifPresent(this::push);
+    long scopes = rights.scopes();
+    items.replaceAll(item -> item.under(scopes));
     return new Cut.Body(places.exceptionsAmong(placed, backlog.heads()), items);
   }
 
@@ -132,13 +134,6 @@ final class Cutter {
     if (id == EntryId.SCHEMA && event.values().stream().anyMatch(Cutter::redefinesAttributes)) {
       throw new Unlistable("an attribute's definition has changed");
     }
-    if (isOfReadRule(event)) {
-      var config = new LogRecord.Where("cn=config", EntryId.NONE);
-      push(
-          Item.whole(
-              new LogRecord(
-                  LogRecord.Kind.RULES, id, places.uuid(id), millis, config, null, List.of())));
-    }
     switch (event.kind()) {
       case ADD -> {
         places.put(id, standingFor(id, Objects.requireNonNull(event.newName())));
@@ -153,28 +148,14 @@ final class Cutter {
         }
       }
       case UNDELETE -> {
-        if (liveOrDeleted(id) instanceof Entry entry) {
+        if (new PastEntries(directory).liveOrDeleted(id) instanceof Entry entry) {
           Standing back = places.of(id).living(true);
           add(entry, event.newName() instanceof Name name ? standingFor(id, name) : back, millis);
         }
       }
       case MEMBERSHIP, UNDO, CUT -> {}
     }
-  }
-
-  /** A rule lies outside the base, or among the orphans. */
-  private boolean isOfReadRule(Event event) {
-    if (places.dn(event.entry()) instanceof Dn dn && !dn.isWithin(lostAndFound)) {
-      return false;
-    }
-    Stream<byte[]> present =
-        Stream.ofNullable(liveOrDeleted(event.entry()))
-            .flatMap(entry -> entry.values(Types.OBJECT_CLASS.attr()).stream());
-    Stream<byte[]> edited =
-        event.values().stream()
-            .filter(change -> change.attribute().equalsIgnoreCase(Types.OBJECT_CLASS.name()))
-            .flatMap(change -> Stream.concat(change.before().stream(), change.after().stream()));
-    return Stream.concat(present, edited).anyMatch(ReadRule::isClass);
+    rights.take(event);
   }
 
   private static boolean redefinesAttributes(ValueChange change) {
@@ -218,16 +199,14 @@ final class Cutter {
       }
     }
     Stamp stamp = event.stamp();
-    LogRecord record = record(kind, id, stamp.timeMillis(), null, own);
+    LogRecord record = record(kind, id, stamp.timeMillis(), where(id).dn, null, own);
     push(new Item(record, stamp.origin(), stamp.originUsn()));
   }
 
   /** An end that comes or goes can take a member with it, or bring one back. */
   private void doubtMembers(long group, ValueChange ends) {
-    ShownEnds shown = new ShownEnds(new EntryFinder(directory.published()));
-    Stream.concat(ends.before().stream(), ends.after().stream())
-        .flatMap(end -> Stream.ofNullable(shown.whose(end)))
-        .flatMap(uuid -> Stream.ofNullable(directory.get(uuid)))
+    values
+        .membersIn(ends)
         .forEach(member -> {
           for (MemberKind kind : MemberKind.OF_ENTRIES) {
             if (member.state().link(group, kind) != null
@@ -270,7 +249,7 @@ final class Cutter {
   private void move(long id, Standing to, boolean removesValues, long millis) {
     carry(id, millis);
     Standing from = places.of(id);
-    LogRecord.Where old = where(id);
+    Where old = where(id);
     places.put(id, to);
     if (places.dn(id) == null) {
       places.put(id, from);
@@ -280,7 +259,7 @@ final class Cutter {
     }
     LogRecord.Kind kind =
         removesValues ? LogRecord.Kind.RENAME : LogRecord.Kind.RENAME_KEEPING_VALUES;
-    push(Item.whole(record(kind, id, millis, old, List.of())));
+    push(Item.whole(record(kind, id, millis, old.dn, where(id).dn, List.of())));
     name(id, from, removesValues ? LogEdit.Verb.DELETE : LogEdit.Verb.ADD);
     name(id, to, LogEdit.Verb.ADD);
     moved.add(id);
@@ -307,10 +286,11 @@ final class Cutter {
     var _ = places.uuid(id);
     carry(id, millis);
     if (places.dn(id) != null) {
-      push(Item.whole(record(LogRecord.Kind.DELETE, id, millis, null, List.of())));
+      push(Item.whole(record(LogRecord.Kind.DELETE, id, millis, where(id).dn, null, List.of())));
       moved.add(id);
     }
     places.put(id, places.of(id).living(false));
+    rights.comesOrGoes(id);
   }
 
   private void add(Entry entry, Standing at, long millis) {
@@ -319,18 +299,13 @@ final class Cutter {
       renamed.add(id);
     }
     places.put(id, at);
+    rights.comesOrGoes(id);
     if (places.has(id)) {
       List<LogEdit> edits = values.of(entry);
-      push(Item.whole(record(LogRecord.Kind.ADD, id, millis, null, edits)));
+      pushRead(LogRecord.Kind.ADD, entry, millis, edits);
       beliefs.add(id, edits);
       moved.add(id);
     }
-  }
-
-  private @Nullable Entry liveOrDeleted(long id) {
-    return directory.getEvenIfHidden(id) instanceof Entry live
-        ? live
-        : Tombstone.of(directory, id) instanceof Tombstone kept ? kept.asItWas() : null;
   }
 
   /** Puts the entry where the directory shows it, unless a later cut will. */
@@ -398,12 +373,13 @@ final class Cutter {
     if (renamed.isEmpty() || !places.has(id)) {
       return;
     }
-    LogRecord.Where known =
+    Where known =
         told.containsKey(id) || !(places.initialDn(id) instanceof Dn dn)
             ? told.get(id)
-            : new LogRecord.Where(dn.toString(), places.initial(id).parent());
+            : new Where(dn.toString(), places.initial(id).parent());
     if (known != null && !known.equals(where(id))) {
-      push(Item.whole(record(LogRecord.Kind.RENAME_KEEPING_VALUES, id, millis, known, List.of())));
+      LogRecord.Kind kind = LogRecord.Kind.RENAME_KEEPING_VALUES;
+      push(Item.whole(record(kind, id, millis, known.dn, where(id).dn, List.of())));
       moved.add(id);
     }
   }
@@ -420,29 +396,36 @@ final class Cutter {
       if (places.has(id) && directory.getEvenIfHidden(id) instanceof Entry entry) {
         List<LogEdit> edits = beliefs.corrections(entry, values, after);
         if (!edits.isEmpty()) {
-          push(Item.whole(record(LogRecord.Kind.MODIFY, id, nowMillis, null, edits)));
+          pushRead(LogRecord.Kind.MODIFY, entry, nowMillis, edits);
         }
       }
     }
+  }
+
+  /** For values that are read from the directory, where the entry may have moved on. */
+  private void pushRead(LogRecord.Kind kind, Entry entry, long millis, List<LogEdit> edits) {
+    String name = where(entry.id()).dn;
+    String now = entry.dn().toString();
+    boolean hasMoved = !now.equals(name) && entry.isWithin(EntryId.BASE);
+    push(Item.whole(record(kind, entry.id(), millis, name, hasMoved ? now : null, edits)));
   }
 
   private LogRecord record(
       LogRecord.Kind kind,
       long id,
       long millis,
-      LogRecord.@Nullable Where former,
+      String name,
+      @Nullable String laterName,
       List<LogEdit> edits) {
     if (kind != LogRecord.Kind.MODIFY) {
       told.put(id, where(id));
     }
-    return former == null
-        ? new LogRecord(kind, id, places.uuid(id), millis, where(id), null, edits)
-        : new LogRecord(kind, id, places.uuid(id), millis, former, where(id), edits);
+    return new LogRecord(
+        kind, id, places.uuid(id), millis, name, laterName, edits, LogRecord.UNSETTLED);
   }
 
-  private LogRecord.Where where(long id) {
-    return new LogRecord.Where(
-        Objects.requireNonNull(places.dn(id)).toString(), places.of(id).parent());
+  private Where where(long id) {
+    return new Where(Objects.requireNonNull(places.dn(id)).toString(), places.of(id).parent());
   }
 
   private void push(Item item) {

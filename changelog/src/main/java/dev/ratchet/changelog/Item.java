@@ -19,6 +19,10 @@ record Item(LogRecord record, RunId origin, long usn) {
     return new Item(record, RunId.IMPORT, 0);
   }
 
+  Item under(long scopes) {
+    return new Item(record.under(scopes), origin, usn);
+  }
+
   /** Adds the event's edits of the attributes that the item lacks. */
   LogRecord completedBy(Event event) {
     List<LogEdit> edits = new ArrayList<>();

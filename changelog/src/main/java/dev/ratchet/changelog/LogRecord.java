@@ -2,34 +2,32 @@ package dev.ratchet.changelog;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.security.policy.ReadRules;
+import dev.ratchet.state.change.EntryId;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one number stands for, before any caller's rights are applied.
  *
- * @param name the entry's name just before
- * @param newName null unless the entry gets another
+ * @param name the entry's DN just before
+ * @param laterName the DN that a rename gives it. An add or a modify has one if its values were
+ *     read only after the entry had moved there.
+ * @param scopes the {@link ReadRules#scopesDigest} of the rules that can judge its names
  */
 public record LogRecord(
     Kind kind,
     long entry,
     UUID uuid,
     long millis,
-    Where name,
-    @Nullable Where newName,
-    List<LogEdit> edits) {
-  /** A DN, and the entry that it lay directly below. Read rules follow that through its renames. */
-  public record Where(String dn, long parent) {
-    private static Where read(ByteReader in) {
-      return new Where(in.text(), in.varLong());
-    }
-
-    private void write(ByteWriter out) {
-      out.text(dn).varLong(parent);
-    }
-  }
+    String name,
+    @Nullable String laterName,
+    List<LogEdit> edits,
+    long scopes) {
+  /** No rules can judge the names, since a scope's own name was changing. */
+  static final long UNSETTLED = 0;
 
   /** The order is part of the format. */
   public enum Kind {
@@ -39,18 +37,41 @@ public record LogRecord(
     /** A rename or move that removes the values of the old RDN. */
     RENAME,
     RENAME_KEEPING_VALUES,
-    /** A read rule has changed. It tells of no entry. */
-    RULES
+    /** The rights of the accounts that it {@link #concerns} may have changed. */
+    RIGHTS;
+
+    public boolean edits() {
+      return this == ADD || this == MODIFY;
+    }
   }
 
   private static final List<Kind> KINDS = List.of(Kind.values());
 
-  LogRecord with(List<LogEdit> other) {
-    return new LogRecord(kind, entry, uuid, millis, name, newName, other);
+  /** Without any accounts it concerns all. */
+  static LogRecord ofRights(long millis, Set<Long> accounts) {
+    List<LogEdit.Value> ids =
+        accounts.stream().map(id -> new LogEdit.Value(new byte[0], id)).toList();
+    List<LogEdit> edits = List.of(new LogEdit(LogEdit.Verb.REPLACE, "", ids));
+    return new LogRecord(
+        Kind.RIGHTS, EntryId.NONE, new UUID(0, 0), millis, "", null, edits, UNSETTLED);
+  }
+
+  /** For a record of {@link Kind#RIGHTS}. */
+  public boolean concerns(long account) {
+    List<LogEdit.Value> ids = edits.getFirst().values();
+    return ids.isEmpty() || ids.stream().anyMatch(id -> id.entry() == account);
+  }
+
+  public LogRecord with(List<LogEdit> other) {
+    return new LogRecord(kind, entry, uuid, millis, name, laterName, other, scopes);
+  }
+
+  LogRecord under(long other) {
+    return new LogRecord(kind, entry, uuid, millis, name, laterName, edits, other);
   }
 
   int weight() {
-    return 64 + 2 * name.dn.length() + edits.stream().mapToInt(LogEdit::weight).sum();
+    return 64 + 2 * name.length() + edits.stream().mapToInt(LogEdit::weight).sum();
   }
 
   static LogRecord read(ByteReader in) {
@@ -59,9 +80,10 @@ public record LogRecord(
         in.varLong(),
         new UUID(in.fixed64(), in.fixed64()),
         in.varLong(),
-        Where.read(in),
-        in.flag() ? Where.read(in) : null,
-        in.list(LogEdit::read));
+        in.text(),
+        in.flag() ? in.text() : null,
+        in.list(LogEdit::read),
+        in.fixed64());
   }
 
   void write(ByteWriter out) {
@@ -69,12 +91,12 @@ public record LogRecord(
         .varLong(entry)
         .fixed64(uuid.getMostSignificantBits())
         .fixed64(uuid.getLeastSignificantBits())
-        .varLong(millis);
-    name.write(out);
-    out.flag(newName != null);
-    if (newName != null) {
-      newName.write(out);
+        .varLong(millis)
+        .text(name)
+        .flag(laterName != null);
+    if (laterName != null) {
+      out.text(laterName);
     }
-    out.list(edits, LogEdit::write);
+    out.list(edits, LogEdit::write).fixed64(scopes);
   }
 }

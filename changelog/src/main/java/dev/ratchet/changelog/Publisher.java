@@ -7,6 +7,7 @@ import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
 import dev.ratchet.history.MissingEvents;
 import dev.ratchet.platform.ServerLog;
+import dev.ratchet.security.policy.Configuration;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -62,6 +63,7 @@ public final class Publisher {
   private record Reached(Cut.Link link, Frontier frontier) {}
 
   private final Directory directory;
+  private final Configuration configuration;
   private final History history;
   private final HistoryStore store;
   private final Cuts cuts;
@@ -71,18 +73,14 @@ public final class Publisher {
 
   /** {@code timeline} differs between clusters, and after each whole restore. */
   public Publisher(
-      Directory directory,
-      History history,
-      HistoryStore store,
-      Cuts cuts,
-      long timeline,
-      boolean wasRestored) {
+      Directory directory, History history, Cuts cuts, long timeline, boolean wasRestored) {
     this.directory = directory;
     this.history = history;
-    this.store = store;
+    store = history.store();
     this.cuts = cuts;
     this.timeline = timeline;
     this.wasRestored = wasRestored;
+    configuration = new Configuration(directory);
   }
 
   /** The latest cut, unless it is from before a whole restore. */
@@ -194,7 +192,7 @@ public final class Publisher {
   }
 
   private Cut.Body cut(Frontier before, Backlog backlog, long nowMillis) {
-    return new Cutter(directory, history, store, before, backlog, nowMillis).make();
+    return new Cutter(configuration, history, before, backlog, nowMillis).make();
   }
 
   private Result append(Cuts.@Nullable Latest latest, Cut cut, Cut.Body body, boolean isAll) {

@@ -8,6 +8,8 @@ import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.DerivedAttributes;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.entry.ShownEnds;
 import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.history.EventText;
 import dev.ratchet.history.ValueChange;
@@ -71,6 +73,14 @@ record Values(Directory directory, Places places, EventText text) {
             entry.derived().stream().filter(attr -> DerivedAttributes.memberKind(attr) != null))
         .filter(attr -> LogEdit.covers(attr.type()))
         .toList();
+  }
+
+  /** The live members whose ends the change gives or takes. */
+  Stream<Entry> membersIn(ValueChange ends) {
+    ShownEnds shown = new ShownEnds(new EntryFinder(directory.published()));
+    return Stream.concat(ends.before().stream(), ends.after().stream())
+        .flatMap(end -> Stream.ofNullable(shown.whose(end)))
+        .flatMap(uuid -> Stream.ofNullable(directory.get(uuid)));
   }
 
   /** The entry that a shown value names now. */

@@ -6,16 +6,24 @@ import java.util.function.Consumer;
 
 /** A keeper's own history, as an undo reads it. Safe for any thread. */
 public interface History {
+  HistoryStore store();
+
   /** Records what the server shows by now. */
   void catchUp();
 
-  Page page(Query query);
+  default Page page(Query query) {
+    return store().page(query);
+  }
 
   /** Whether the events of the change with this stamp are recorded. */
-  boolean holds(Stamp stamp);
+  default boolean holds(Stamp stamp) {
+    return store().holds(stamp);
+  }
 
   /** Visits all entries' events from that time on, in no particular order. */
-  void scan(long sinceMillis, Consumer<Event> visitor);
+  default void scan(long sinceMillis, Consumer<Event> visitor) {
+    store().scan(sinceMillis, visitor);
+  }
 
   /** Visits the events of all pages, and returns the gaps. */
   default List<Gap> forEach(Query query, Consumer<Event> visitor) {

@@ -42,6 +42,7 @@ class ChangeLogSearchTest {
   private static final String LOG = "cn=changelog";
   private static final String CLOSED = "ou=closed," + BASE;
   private static final String ANN = "uid=ann," + PEOPLE;
+  private static final String ADMINISTRATORS = "cn=administrators,cn=config";
   private static final int READER = 1;
 
   @TempDir Path home;
@@ -200,39 +201,78 @@ class ChangeLogSearchTest {
     admin.modifyDN(ANN, "uid=ann", true, CLOSED);
     add("uid=bob," + CLOSED);
     admin.modifyDN("uid=bob," + CLOSED, "uid=bob", true, PEOPLE);
-    var _ = lastNumber();
-    admin.modifyDN(CLOSED, "ou=shut", true);
+    admin.modifyDN("uid=star," + CLOSED, "uid=star2", true);
+    String star = admin.getEntry("uid=star2," + CLOSED, "entryUUID").getAttributeValue("entryUUID");
 
     try (LDAPConnection reader = logged.clinic.as(READER);
         LDAPConnection other = logged.clinic.as(2)) {
+      assertThat(wholeLog(reader)).doesNotContain(star, "star", "hush", "ann", "closed");
+      admin.modifyDN(CLOSED, "ou=shut", true);
+      assertThat(wholeLog(reader)).doesNotContain(star, "star", "hush", "ann", "shut", "closed");
       assertThat(numbers(search(reader, "(changeNumber=*)")))
           .isEqualTo(numbers(search(admin, "(changeNumber>=1)")));
-      List<String> seen = told(reader, from);
-      assertThat(String.join("\n", seen)).doesNotContain("star", "hush", "ann", "shut", "closed");
-      assertThat(seen.get(4)).matches("delete entryUUID=[-0-9a-f]+," + PEOPLE);
-      assertThat(seen.get(6)).startsWith("add uid=bob," + PEOPLE).contains("sn: x");
       assertThatThrownBy(() -> told(other, from))
           .hasFieldOrPropertyWithValue("resultCode", ResultCode.INSUFFICIENT_ACCESS_RIGHTS);
     }
   }
 
-  @Test
-  void aValueThatWasHiddenStaysSoWhenItsEntryMovesOn() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"uid=ann,ou=ward,", "ou=ward,"})
+  void aValueThatWasHiddenStaysSoWhenItsEntryMovesOn(String mover) throws Exception {
     admin.add("dn: " + CLOSED, "objectClass: organizationalUnit");
+    admin.add("dn: ou=ward," + CLOSED, "objectClass: organizationalUnit");
     admin.add(
         "dn: cn=cars,cn=config",
         "objectClass: ratchetReadRule",
         "ratchetScope: " + CLOSED,
         "ratchetAttribute: carLicense");
-    long from = lastNumber() + 1;
-    add("uid=ann," + CLOSED);
-    replace("uid=ann," + CLOSED, "carLicense", "hush");
-    admin.modifyDN("uid=ann," + CLOSED, "uid=ann", true, PEOPLE);
-    replace(ANN, "carLicense", "open");
+    var _ = lastNumber();
+    add("uid=ann,ou=ward," + CLOSED);
+    replace("uid=ann,ou=ward," + CLOSED, "carLicense", "hush");
+    admin.modifyDN(mover + CLOSED, mover.split(",", 2)[0], true, PEOPLE);
+    replace(
+        admin.searchForEntry(PEOPLE, SearchScope.SUB, "(uid=ann)").getDN(), "carLicense", "open");
 
     try (LDAPConnection reader = logged.clinic.as(READER)) {
-      assertThat(String.join("\n", told(reader, from))).contains("open").doesNotContain("hush");
+      assertThat(wholeLog(reader)).contains("open").doesNotContain("hush");
     }
+  }
+
+  @Test
+  void aMoveOutOfSightStopsAReaderAndNamesNoStandIn() throws Exception {
+    admin.add("dn: " + CLOSED, "objectClass: organizationalUnit");
+    admin.add("dn: cn=closed,cn=config", "objectClass: ratchetReadRule", "ratchetScope: " + CLOSED);
+    add(ANN);
+    try (LDAPConnection reader = logged.clinic.as(READER)) {
+      assertOnlyStops(reader, () -> admin.modifyDN(ANN, "uid=ann", true, CLOSED));
+      assertOnlyStops(reader, () -> admin.modifyDN("uid=ann," + CLOSED, "uid=ann", true, PEOPLE));
+      assertThat(wholeLog(reader)).doesNotContain("changeType: delete");
+    }
+  }
+
+  @Test
+  void withoutReadRulesNoRoleStopsAReader() throws Exception {
+    long from = lastNumber() + 1;
+    makeAdministrator(user(READER));
+    admin.delete(ADMINISTRATORS);
+    try (LDAPConnection reader = logged.clinic.as(READER)) {
+      assertThat(told(reader, from)).isEmpty();
+    }
+  }
+
+  private void makeAdministrator(String member) throws Exception {
+    admin.add(
+        "dn: " + ADMINISTRATORS,
+        "objectClass: ratchetAccessRule",
+        "ratchetRole: administrator",
+        "member: " + member);
+  }
+
+  private static String wholeLog(LDAPConnection client) throws LDAPException {
+    return search(client, "(changeNumber=*)").getSearchEntries().stream()
+        .flatMap(entry -> entry.getAttributes().stream())
+        .map(held -> held.getName() + ": " + held.getValue())
+        .collect(Collectors.joining("\n"));
   }
 
   @Test
@@ -255,10 +295,15 @@ class ChangeLogSearchTest {
       long from = lastNumber() + 1;
       join(fleet, user(4));
       join(tools, user(READER));
-      assertThat(told(reader, from)).hasSize(2);
+      assertThat(told(reader, from)).filteredOn(text -> !text.isEmpty()).hasSize(2);
 
       assertOnlyStops(reader, () -> join(fleet, tools));
       assertOnlyStops(reader, () -> join(fleet, user(READER)));
+      assertOnlyStops(
+          reader, () -> replace(fleet, "ratchetMemberEnd", "20991231180000Z " + user(READER)));
+      assertOnlyStops(reader, () -> admin.delete(fleet));
+      assertOnlyStops(reader, () -> makeAdministrator(user(READER)));
+      assertOnlyStops(reader, () -> replace(ADMINISTRATORS, "member", user(3)));
       assertOnlyStops(reader, () -> replace(rule, "ratchetAttribute", "homePhone"));
       assertOnlyStops(reader, () -> admin.delete(rule));
     }
@@ -269,7 +314,7 @@ class ChangeLogSearchTest {
     assertThatCode(change).doesNotThrowAnyException();
     assertThatThrownBy(() -> told(reader, from))
         .hasFieldOrPropertyWithValue("resultCode", ResultCode.E_SYNC_REFRESH_REQUIRED);
-    assertThat(told(admin, from)).hasSize(1);
+    assertThat(told(admin, from)).isNotEmpty().hasSize((int) (lastNumber() - from + 1));
     assertThat(told(reader, lastNumber() + 1)).isEmpty();
   }
 

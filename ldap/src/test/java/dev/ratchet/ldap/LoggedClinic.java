@@ -6,13 +6,9 @@ import dev.ratchet.changelog.LogSource;
 import dev.ratchet.changelog.Publisher;
 import dev.ratchet.changelog.Slice;
 import dev.ratchet.changelog.StoredCuts;
-import dev.ratchet.history.Event;
 import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
-import dev.ratchet.history.Page;
-import dev.ratchet.history.Query;
 import dev.ratchet.model.Change;
-import dev.ratchet.model.Stamp;
 import dev.ratchet.write.Pauses;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,7 +18,6 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 
 /** A clinic whose server keeps the history and the change log itself. */
 final class LoggedClinic implements History, LogSource, AutoCloseable {
@@ -53,7 +48,7 @@ final class LoggedClinic implements History, LogSource, AutoCloseable {
   }
 
   Publisher publisherOn(long timeline) {
-    return new Publisher(clinic.directory, this, store, cuts, timeline, false);
+    return new Publisher(clinic.directory, this, cuts, timeline, false);
   }
 
   @Override
@@ -82,18 +77,8 @@ final class LoggedClinic implements History, LogSource, AutoCloseable {
   }
 
   @Override
-  public Page page(Query query) {
-    return store.page(query);
-  }
-
-  @Override
-  public boolean holds(Stamp stamp) {
-    return store.holds(stamp);
-  }
-
-  @Override
-  public void scan(long sinceMillis, Consumer<Event> visitor) {
-    store.scan(sinceMillis, visitor);
+  public HistoryStore store() {
+    return store;
   }
 
   @Override

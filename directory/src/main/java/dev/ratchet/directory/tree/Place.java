@@ -115,6 +115,14 @@ public final class Place {
     return Rdn.of(plain.type(), new String(plain.value(), UTF_8) + CONFLICT_MARK + uuid);
   }
 
+  /** The name that it has lost, or the same if it has no mark. */
+  public static Rdn unmarkedRdn(Rdn shown) {
+    Rdn.Ava marked = shown.avas().getFirst();
+    String value = new String(marked.value(), UTF_8);
+    int end = value.lastIndexOf(CONFLICT_MARK);
+    return end <= 0 ? shown : Rdn.of(marked.type(), value.substring(0, end));
+  }
+
   /** Its name holds for as long as this place does; its attributes may be old. */
   private Row row() {
     return Objects.requireNonNull(row);

@@ -5,10 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.changelog.LogEdit;
 import dev.ratchet.changelog.LogRecord;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.entry.Attribute;
-import dev.ratchet.directory.entry.DerivedAttributes;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.directory.recycle.Tombstone;
+import dev.ratchet.directory.recycle.PastEntries;
 import dev.ratchet.interop.ldif.LdifWriter;
 import dev.ratchet.ldap.results.BuiltInEntries;
 import dev.ratchet.ldap.results.BuiltInEntry;
@@ -19,9 +17,7 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Times;
-import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.ReadAccess;
-import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,23 +35,25 @@ final class LogEntries {
   /** Of version 8, as other entries' are. */
   private static final long UUID_HIGH = 0x8000;
 
-  private final Directory directory;
+  private final PastEntries past;
+  private final Sight sight;
   private final Schema schema;
   private final ReadAccess access;
   private final boolean drawsChanges;
 
   /** Without {@code drawsChanges}, the entries lack the attribute {@code changes}. */
-  LogEntries(Directory directory, ReadAccess access, boolean drawsChanges) {
-    this.directory = directory;
+  LogEntries(Directory directory, ReadAccess access, Sight sight, boolean drawsChanges) {
+    this.sight = sight;
     this.access = access;
     this.drawsChanges = drawsChanges;
     schema = directory.schema();
+    past = new PastEntries(directory);
   }
 
   /**
    * An entry of the log, and what the audit of reads needs to know of it.
    *
-   * @param target null if it is purged, or if the entry tells nothing of it
+   * @param target null if it is purged, if the entry tells nothing of it, or if nothing is audited
    * @param types those that {@code changes} has
    */
   record Shown(BuiltInEntry entry, @Nullable Entry target, List<AttributeType> types) {}
@@ -77,12 +75,10 @@ final class LogEntries {
     BuiltInEntry entry =
         new BuiltInEntry(
             BuiltInEntries.CHANGE_LOG.child(Rdn.of(NUMBER + "=" + number)), attributes);
-    Entry target = access.isUnderRules() || access.trail().hasRules() ? find(given.entry()) : null;
-    LogRecord record = access.isUnderRules() ? asSeen(given, target) : given;
-    if (record == null || record.kind() == LogRecord.Kind.RULES) {
+    if (!(sight.of(given) instanceof LogRecord record)) {
       return new Shown(entry, null, List.of());
     }
-    put(attributes, "targetDN", record.name().dn());
+    put(attributes, "targetDN", record.name());
     put(attributes, "targetEntryUUID", record.uuid().toString());
     put(attributes, "changeTime", Times.text(record.millis()));
     List<AttributeType> types = new ArrayList<>();
@@ -91,120 +87,33 @@ final class LogEntries {
         boolean adds = record.kind() == LogRecord.Kind.ADD;
         put(attributes, "changeType", adds ? "add" : "modify");
         if (drawsChanges) {
-          attributes.put(schema.attr("changes"), List.of(changes(record, adds, target, types)));
+          attributes.put(schema.attr("changes"), List.of(changes(record, adds, types)));
         }
       }
       case DELETE -> put(attributes, "changeType", "delete");
-      case RULES -> {}
+      case RIGHTS -> {}
       case RENAME, RENAME_KEEPING_VALUES -> {
-        Dn newDn = Dn.of(Objects.requireNonNull(record.newName()).dn());
+        Dn newDn = Dn.of(Objects.requireNonNull(record.laterName()));
         put(attributes, "changeType", "modrdn");
         put(attributes, "newRDN", newDn.rdn().toString());
         put(attributes, "deleteOldRDN", record.kind() == LogRecord.Kind.RENAME ? "TRUE" : "FALSE");
-        if (!newDn.parent().toString().equals(Dn.of(record.name().dn()).parent().toString())) {
+        if (!newDn.parent().toString().equals(Dn.of(record.name()).parent().toString())) {
           put(attributes, "newSuperior", newDn.parent().toString());
         }
       }
     }
+    Entry target = access.trail().hasRules() ? past.liveOrDeleted(record.entry()) : null;
     return new Shown(entry, target, types);
   }
 
-  /** Whether the caller may since see more or less of entries that have no record. */
-  boolean changesSight(LogRecord record) {
-    if (record.kind() == LogRecord.Kind.RULES) {
-      return !access.rights().administrator();
-    }
-    return access.isUnderRules()
-        && record.edits().stream()
-            .filter(edit ->
-                edit.verb() != LogEdit.Verb.REPLACE
-                    && DerivedAttributes.memberKind(schema.attr(edit.attribute())) != null)
-            .flatMap(edit -> edit.values().stream())
-            .anyMatch(member -> access.isAdmittedThrough(record.entry(), member.entry()));
-  }
-
-  private @Nullable Entry find(long id) {
-    if (directory.getEvenIfHidden(id) instanceof Entry live) {
-      return live;
-    }
-    return Tombstone.of(directory, id) instanceof Tombstone kept ? kept.asItWas() : null;
-  }
-
-  /**
-   * Both the entry as it is now and the record's names must be open to the caller. An entry that
-   * moves out of sight seems deleted, and one that moves into sight seems added.
-   */
-  private @Nullable LogRecord asSeen(LogRecord record, @Nullable Entry target) {
-    boolean moves = record.newName() != null;
-    boolean deletes = record.kind() == LogRecord.Kind.DELETE;
-    LogRecord.Where name = Objects.requireNonNullElse(record.newName(), record.name());
-    if (target == null || !access.follows(target)) {
-      // The caller may have had it, and a deleted entry can come to be hidden.
-      return moves || (deletes && !hides(name.dn())) ? gone(record) : null;
-    } else if (hides(name, target)) {
-      return moves || deletes ? gone(record) : null;
-    } else if (moves && hides(record.name(), target)) {
-      List<LogEdit> all =
-          target.writtenAttributes().stream()
-              .map(held ->
-                  new LogEdit(
-                      LogEdit.Verb.ADD,
-                      held.attr().name(),
-                      held.values().stream().map(LogEdit.Value::plain).toList()))
-              .toList();
-      return told(record, LogRecord.Kind.ADD, name, all);
-    }
-    return record;
-  }
-
-  private static LogRecord told(
-      LogRecord real, LogRecord.Kind kind, LogRecord.Where name, List<LogEdit> edits) {
-    return new LogRecord(kind, real.entry(), real.uuid(), real.millis(), name, null, edits);
-  }
-
-  /** A delete, under a name that gives nothing away and lies where a connector looks. */
-  private LogRecord gone(LogRecord record) {
-    Dn above = directory.matched(Dn.of(record.name().dn()).parent());
-    while (above.size() > directory.base().size() && hides(above.toString())) {
-      above = above.parent();
-    }
-    var standIn = new LogRecord.Where("entryUUID=" + record.uuid() + "," + above, EntryId.NONE);
-    return told(record, LogRecord.Kind.DELETE, standIn, List.of());
-  }
-
-  private boolean hides(LogRecord.Where name, Entry target) {
-    return hides(name.dn())
-        || (name.parent() != target.parentId()
-            && !(find(name.parent()) instanceof Entry parent && access.follows(parent)));
-  }
-
-  /** A value that was written out of sight stays so, although its entry has moved since. */
-  private boolean hides(AttributeType type, LogRecord.Where name, Entry target) {
-    return !access.attribute(target, type)
-        || (name.parent() != target.parentId()
-            && find(name.parent()) instanceof Entry former
-            && !access.attribute(former, type)
-            && find(target.parentId()) instanceof Entry present
-            && access.attribute(present, type));
-  }
-
-  private boolean hides(String dn) {
-    return access.asSeen(Attribute.of(Types.MEMBER.attr(), List.of(dn.getBytes(UTF_8)))) == null;
-  }
-
-  private byte[] changes(
-      LogRecord record, boolean adds, @Nullable Entry target, List<AttributeType> types) {
+  private byte[] changes(LogRecord record, boolean adds, List<AttributeType> types) {
     LdifWriter text = new LdifWriter(256);
     ByteWriter out = new ByteWriter();
     for (LogEdit edit : record.edits()) {
       Attr attr = schema.attr(edit.attribute());
+      List<byte[]> values = edit.values().stream().map(LogEdit.Value::bytes).toList();
       if (!LogEdit.covers(attr.type())
-          || (target != null && hides(attr.type(), record.name(), target))) {
-        continue;
-      }
-      List<byte[]> values =
-          edit.values().stream().filter(it -> shows(attr, it)).map(LogEdit.Value::bytes).toList();
-      if (values.isEmpty() && (adds || edit.verb() != LogEdit.Verb.REPLACE)) {
+          || (values.isEmpty() && (adds || edit.verb() != LogEdit.Verb.REPLACE))) {
         continue;
       }
       types.add(attr.type());
@@ -218,13 +127,6 @@ final class LogEntries {
       }
     }
     return adds ? text.toArray() : out.toArray();
-  }
-
-  private boolean shows(Attr attr, LogEdit.Value value) {
-    return !access.hidesNamesIn(attr)
-        || (access.asSeen(Attribute.of(attr, List.of(value.bytes()))) != null
-            && (value.entry() == EntryId.NONE
-                || (find(value.entry()) instanceof Entry named && access.follows(named))));
   }
 
   private void put(Map<Attr, List<byte[]>> attributes, String name, String... values) {

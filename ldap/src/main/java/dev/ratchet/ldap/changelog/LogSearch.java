@@ -61,6 +61,7 @@ public final class LogSearch {
   private final ReadAccess access;
   private final Filter filter;
   private final EntryWriter writer;
+  private final Sight sight;
   private final LogEntries entries;
   private final boolean isOfRoot;
   private final boolean isOfOne;
@@ -115,8 +116,10 @@ public final class LogSearch {
     filter = Filter.compile(given, schema);
     Attr changes = schema.attr("changes");
     testsChanges = filter.leaves().anyMatch(leaf -> leaf.attr().type().equals(changes.type()));
+    sight = new Sight(run.directory, access);
     entries =
-        new LogEntries(run.directory, access, testsChanges || writer.selection().selects(changes));
+        new LogEntries(
+            run.directory, access, sight, testsChanges || writer.selection().selects(changes));
     Dn base = query.baseDn();
     page =
         !base.isRoot()
@@ -226,8 +229,8 @@ public final class LogSearch {
         return null;
       } else if (unsent.hasNext()) {
         LogRecord record = unsent.next();
-        if (goesOnFromNumber && entries.changesSight(record)) {
-          throw cannotGoOn("the read rules have changed at " + next);
+        if (goesOnFromNumber && sight.changesAt(record)) {
+          throw cannotGoOn("what you may read has changed near " + next);
         } else if (!offer(entries.show(next++, record), out)) {
           return new LdapReply(ResultCode.SIZE_LIMIT_EXCEEDED, "");
         }

@@ -11,11 +11,8 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
-import dev.ratchet.history.Event;
 import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
-import dev.ratchet.history.Page;
-import dev.ratchet.history.Query;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.reconcile.api.Undoing;
@@ -88,13 +85,8 @@ abstract class UndoFixture extends TwoStores {
         }
 
         @Override
-        public Page page(Query query) {
-          return store.page(query);
-        }
-
-        @Override
-        public void scan(long sinceMillis, Consumer<Event> visitor) {
-          store.scan(sinceMillis, visitor);
+        public HistoryStore store() {
+          return store;
         }
 
         @Override

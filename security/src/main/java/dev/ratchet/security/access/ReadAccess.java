@@ -273,8 +273,7 @@ public final class ReadAccess implements Reader {
   /** Whether a read rule may hide anything from the caller. */
   public boolean isUnderRules() {
     Rights now = rights();
-    return !now.administrator()
-        && !(now.readRules().all().isEmpty() && now.readRules().strays().isEmpty());
+    return !now.administrator() && !now.readRules().isEmpty();
   }
 
   /** Differs if the rules would show the caller something else of the same entries. */
@@ -321,15 +320,6 @@ public final class ReadAccess implements Reader {
   /** Whether the caller may learn of past changes, and so of deleted entries. */
   public boolean followsChanges() {
     return rights().administrator() || rights().grants().serviceAccount();
-  }
-
-  /** Whether a read rule admits the caller for as long as the group has that member. */
-  public boolean isAdmittedThrough(long group, long member) {
-    return directory.get(caller.id()) instanceof Entry own
-        && (member == own.id() || LongStream.of(own.nestedGroups()).anyMatch(id -> id == member))
-        && directory.get(group) instanceof Entry held
-        && LongStream.of(held.nestedGroups())
-            .anyMatch(id -> rights().readRules().all().stream().anyMatch(rule -> rule.id() == id));
   }
 
   /** {@link #entry}, for one that may be deleted. */

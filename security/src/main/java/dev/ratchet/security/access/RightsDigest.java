@@ -42,10 +42,7 @@ final class RightsDigest {
   }
 
   private static String text(Scopes scopes) {
-    return scopes.everywhere()
-        + sorted(
-            scopes.tops().stream()
-                .map(top -> List.of(top.id(), top.name().normalized(), top.deleted())));
+    return scopes.everywhere() + sorted(scopes.terms());
   }
 
   private static String sorted(Stream<?> parts) {

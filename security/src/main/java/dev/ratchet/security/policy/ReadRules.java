@@ -10,12 +10,14 @@ import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Removals;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * All read rules, for callers who are no administrators. Of the rules that cover something, those
@@ -37,6 +39,7 @@ public final class ReadRules {
 
   private final List<ReadRule> all;
   private final Set<Long> strays;
+  private final long scopesDigest;
   private final List<ReadRule> onEntries = new ArrayList<>();
   private final Map<String, List<ReadRule>> onAttribute = new HashMap<>();
   private final List<ReadRule> anonymous = new ArrayList<>();
@@ -45,6 +48,9 @@ public final class ReadRules {
   ReadRules(List<ReadRule> rules, Set<Long> strays) {
     all = rules;
     this.strays = strays;
+    List<String> terms =
+        rules.stream().flatMap(rule -> rule.scopes().terms()).distinct().sorted().toList();
+    scopesDigest = Removals.hash(List.of(terms, new TreeSet<>(strays)).toString().getBytes(UTF_8));
     for (ReadRule rule : rules) {
       if (rule.attributes().isEmpty()) {
         onEntries.add(rule);
@@ -66,6 +72,16 @@ public final class ReadRules {
 
   public Set<Long> strays() {
     return strays;
+  }
+
+  /** Whether nothing is hidden from anyone who has signed in. */
+  public boolean isEmpty() {
+    return all.isEmpty() && strays.isEmpty();
+  }
+
+  /** While this stays the same, a name lies in the same scopes. */
+  public long scopesDigest() {
+    return scopesDigest;
   }
 
   /** The keys of the types that any rule names. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param attributes the keys of those that an editor may modify
  */
 public record Rule(Role role, Scopes scopes, Set<String> attributes) {
-  static final String ROLE = "ratchetRole";
+  public static final String ROLE = "ratchetRole";
 
   /** Null if the entry is no rule. */
   public static @Nullable Rule read(Entry entry, Directory directory) {

@@ -1,7 +1,5 @@
 package dev.ratchet.security.policy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.ratchet.directory.entry.DeletedName;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.Referent;
@@ -13,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The subtrees that a rule names. A rule gives rights only below the very entries that it is bound
@@ -74,12 +73,7 @@ public final class Scopes {
       return place.dn();
     }
     Rdn rdn = place.dn().rdn();
-    if (place.conflicted()) {
-      Rdn.Ava marked = rdn.avas().getFirst();
-      String value = new String(marked.value(), UTF_8);
-      rdn = Rdn.of(marked.type(), value.substring(0, value.lastIndexOf(Place.CONFLICT_MARK)));
-    }
-    return writtenName(place.parent()).child(rdn);
+    return writtenName(place.parent()).child(place.conflicted() ? Place.unmarkedRdn(rdn) : rdn);
   }
 
   private static boolean anyConflict(Place place) {
@@ -88,6 +82,11 @@ public final class Scopes {
 
   public List<Top> tops() {
     return tops;
+  }
+
+  /** Is the same on every server, and differs if a top or its name does. */
+  public Stream<String> terms() {
+    return tops.stream().map(top -> List.of(top.id, top.name.normalized(), top.deleted).toString());
   }
 
   public boolean everywhere() {

@@ -1,16 +1,11 @@
 package dev.ratchet.server.history;
 
-import dev.ratchet.history.Event;
 import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
-import dev.ratchet.history.Page;
-import dev.ratchet.history.Query;
-import dev.ratchet.model.Stamp;
 import dev.ratchet.store.StoreClosedException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** This server's own history, while it is one of the {@link Keepers}. Safe for any thread. */
@@ -98,17 +93,7 @@ final class Keeper implements History {
   }
 
   @Override
-  public Page page(Query query) {
-    return store.page(query);
-  }
-
-  @Override
-  public void scan(long sinceMillis, Consumer<Event> visitor) {
-    store.scan(sinceMillis, visitor);
-  }
-
-  @Override
-  public boolean holds(Stamp stamp) {
-    return store.holds(stamp);
+  public HistoryStore store() {
+    return store;
   }
 }

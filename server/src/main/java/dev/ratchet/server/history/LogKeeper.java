@@ -93,7 +93,7 @@ final class LogKeeper {
         });
     long timeline = (line.founded * 31 + line.epoch) * 31 + line.reopenings;
     boolean wasRestored = line.epoch != 0 || line.reopenings != 0;
-    publisher = new Publisher(run.directory(), keeper, keeper.store, cuts, timeline, wasRestored);
+    publisher = new Publisher(run.directory(), keeper, cuts, timeline, wasRestored);
     reader = new LogReader(cuts, keeper.store);
   }
 

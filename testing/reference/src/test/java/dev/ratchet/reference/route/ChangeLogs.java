@@ -74,7 +74,7 @@ public final class ChangeLogs implements Route, Cuts {
     }
     HistoryStore store = stores.get(sight.name());
     Publisher publisher =
-        new Publisher(server.directory(), new Rescues.Kept(store, server), store, this, 1, false);
+        new Publisher(server.directory(), new Rescues.Kept(store, server), this, 1, false);
     int count = dice.oneIn(2) && !sight.model().hasCrowd() ? 1 + dice.below(4) : 5000;
     Publisher.Result result;
     do {

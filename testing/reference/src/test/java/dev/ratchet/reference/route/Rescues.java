@@ -2,12 +2,8 @@ package dev.ratchet.reference.route;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.history.Event;
 import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
-import dev.ratchet.history.Page;
-import dev.ratchet.history.Query;
-import dev.ratchet.model.Stamp;
 import dev.ratchet.reconcile.api.Undoing;
 import dev.ratchet.reconcile.recover.BackupEntries;
 import dev.ratchet.reconcile.recover.Recoveries;
@@ -33,7 +29,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -166,21 +161,6 @@ public final class Rescues {
     @Override
     public synchronized void catchUp() {
       Histories.record(store, server);
-    }
-
-    @Override
-    public Page page(Query query) {
-      return store.page(query);
-    }
-
-    @Override
-    public void scan(long sinceMillis, Consumer<Event> visitor) {
-      store.scan(sinceMillis, visitor);
-    }
-
-    @Override
-    public boolean holds(Stamp stamp) {
-      return store.holds(stamp);
     }
   }
 }

@@ -1,0 +1,53 @@
+package dev.ratchet.directory.recycle;
+
+import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.tree.Place;
+import dev.ratchet.directory.tree.Tree;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Rdn;
+import dev.ratchet.state.EntryState;
+import dev.ratchet.state.Row;
+import dev.ratchet.state.StateCodec;
+import dev.ratchet.state.change.Name;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the entries that a record of the past speaks of. */
+public record PastEntries(Directory directory) {
+  /** No entry has this ID. */
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  /** Null once it is purged. */
+  public @Nullable Entry liveOrDeleted(long id) {
+    return directory.getEvenIfHidden(id) instanceof Entry live
+        ? live
+        : Tombstone.of(directory, id) instanceof Tombstone kept ? kept.asItWas() : null;
+  }
+
+  /**
+   * The entry as if it had that name, which lies within the base. It may lack its values, so it is
+   * good only for asking which scopes cover it.
+   */
+  public Entry named(long id, Dn name) {
+    if (directory.get(name) instanceof Entry live && (id == UNKNOWN || live.id() == id)) {
+      return live;
+    }
+    Entry parent = named(UNKNOWN, name.parent());
+    Row row =
+        name.equals(RecycleBin.lostAndFound(directory))
+            ? directory.published().tree().container()
+            : emptyRow(id, parent.id(), Place.unmarkedRdn(name.rdn()));
+    return new Entry(
+        new EntryFinder(directory.published()), row, Tree.assumed(parent.place(), row));
+  }
+
+  private static Row emptyRow(long id, long parent, Rdn rdn) {
+    EntryState state = new EntryState();
+    state.create(new UUID(0, id), 0);
+    state.rename(new Name(parent, rdn.toString(), rdn.normalized()), EntryState.IMPORTED);
+    return Objects.requireNonNull(Row.live(id, StateCodec.encode(state)));
+  }
+}
