@@ -34,6 +34,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -440,6 +444,35 @@ class ArchiveTest {
     }
     assertThat(files(".backup")).hasSize(4);
     assertThat(restore(early.timeMillis() + 1).writes).hasSize(2).contains(early);
+  }
+
+  @Test
+  void aSiteThatGivesNoAnswerHasEachServersReason() {
+    cluster.nodes.forEach(node -> node.down = true);
+    cluster.nodes.get(2).whyDown = "the secret is old";
+    assertThat(readers.getFirst().turn(cluster.sources("site0")).trouble())
+        .contains("it is down", "the secret is old");
+  }
+
+  @Test
+  void theLogSaysWhenItIsBehindForAnotherReason() throws Exception {
+    cluster.nodes.forEach(node -> node.down = true);
+    BlockingQueue<String> log = new LinkedBlockingQueue<>();
+    Archiver archiver = new Archiver(cluster, folder, new Archiver.Terms(DAY, DAY), log::add);
+    FutureTask<Void> running =
+        new FutureTask<>(() -> {
+          archiver.run();
+          return null;
+        });
+    Thread.ofPlatform().start(running);
+    try {
+      assertThat(log.poll(2, TimeUnit.MINUTES)).startsWith("Behind").contains("it is down");
+      cluster.nodes.getFirst().whyDown = "the secret is old";
+      assertThat(log.poll(2, TimeUnit.MINUTES)).startsWith("Behind").contains("the secret is old");
+    } finally {
+      archiver.stop();
+      running.get();
+    }
   }
 
   private List<Path> files(String... endings) throws IOException {

@@ -63,6 +63,7 @@ final class MockCluster implements Servers {
     RunId run = newRun();
     long skewMillis;
     boolean down;
+    volatile String whyDown = "it is down";
     boolean waits;
     @Nullable Testimony testimony;
 
@@ -176,10 +177,12 @@ final class MockCluster implements Servers {
   }
 
   private Node reach(String url) throws IOException {
-    return nodes.stream()
-        .filter(node -> node.source.url().equals(url) && !node.down)
-        .findAny()
-        .orElseThrow(() -> new IOException("it is down"));
+    Node node =
+        nodes.stream().filter(each -> each.source.url().equals(url)).findAny().orElseThrow();
+    if (node.down) {
+      throw new IOException(node.whyDown);
+    }
+    return node;
   }
 
   @Override

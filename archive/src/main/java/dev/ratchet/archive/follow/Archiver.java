@@ -73,6 +73,7 @@ public final class Archiver {
   private long inStepNanos = System.nanoTime();
   private boolean advances;
   private String said = "";
+  private long saidNanos;
 
   public Archiver(Servers servers, ArchiveFolder folder, Terms terms, Consumer<String> log)
       throws IOException {
@@ -291,15 +292,16 @@ public final class Archiver {
                       .formatted(taken.name(), Wording.number(taken.bytes()))));
       backupTrouble = "";
     } catch (IOException e) {
-      if (backupTrouble.isEmpty()) {
-        log.accept("Cannot take a backup yet: " + e.getMessage());
+      String why = String.valueOf(e.getMessage());
+      if (!why.equals(backupTrouble)) {
+        log.accept("Cannot take a backup yet: " + why);
       }
-      backupTrouble = String.valueOf(e.getMessage());
+      backupTrouble = why;
       LockSupport.parkNanos(RETRY.toNanos());
     }
   }
 
-  /** Says so whenever it comes into step, or falls behind. */
+  /** Says so whenever it comes into step, falls behind, or stays behind for another reason. */
   private void tell() {
     long reached = recording.inStepMillis();
     Base base = recording.base();
@@ -313,22 +315,23 @@ public final class Archiver {
         && recording.isRestorable()
         && reportedLine == recording.line()
         && (base == null || base.millis() <= reached || said.equals("In step"))) {
-      say("In step", ".");
+      say("In step", "In step.");
     } else if (!advances && isOver(inStepNanos, BEHIND)) {
-      say(
-          "Behind",
-          (reached == 0 ? ": " : ", since " + Instant.ofEpochMilli(reached) + ": ")
-              + obstacles()
-              + ".");
+      String why = obstacles();
+      String since = reached == 0 ? "" : ", since " + Instant.ofEpochMilli(reached);
+      if (!said.startsWith("Behind") || isOver(saidNanos, BEHIND)) {
+        say("Behind: " + why, "Behind" + since + ": " + why + ".");
+      }
     } else if (!recording.isRestorable()) {
       said = said.equals("In step") ? "" : said;
     }
   }
 
-  private void say(String state, String rest) {
+  private void say(String state, String line) {
     if (!said.equals(state)) {
       said = state;
-      log.accept(state + rest);
+      saidNanos = System.nanoTime();
+      log.accept(line);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.ratchet.archive.follow;
 import dev.ratchet.archive.wire.News;
 import dev.ratchet.archive.wire.Source;
 import dev.ratchet.model.RunId;
+import dev.ratchet.platform.Wording;
 import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.log.Stretch;
 import java.io.IOException;
@@ -34,7 +35,7 @@ public final class SiteReader {
     }
   }
 
-  /** {@code trouble} says why there was no answer. */
+  /** {@code trouble} says why those of the site's servers that gave no answer did not. */
   public record Turn(Result result, Source server, String trouble) {}
 
   /** How far one run's journal has been read. */
@@ -86,7 +87,15 @@ public final class SiteReader {
         break;
       }
     }
-    return Collections.max(turns, Comparator.comparing(Turn::result));
+    Turn best = Collections.max(turns, Comparator.comparing(Turn::result));
+    List<String> troubles =
+        turns.stream()
+            .map(Turn::trouble)
+            .filter(each -> !each.isEmpty())
+            .distinct()
+            .sorted()
+            .toList();
+    return new Turn(best.result, best.server, Wording.some(troubles));
   }
 
   private Result read(Source server) throws IOException {
