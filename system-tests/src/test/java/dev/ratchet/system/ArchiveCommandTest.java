@@ -24,6 +24,13 @@ class ArchiveCommandTest {
       member: %3$s
       member: cn=admin,%1$s
 
+      dn: cn=locums,%1$s
+      changetype: add
+      objectClass: groupOfNames
+      member: %2$s
+      member: %3$s
+      member: cn=admin,%1$s
+
       dn: cn=wheel,%1$s
       changetype: add
       objectClass: posixGroup
@@ -61,6 +68,10 @@ class ArchiveCommandTest {
   private static String edit(String group, String how, String attribute, String value) {
     return "dn: cn=%s,%s\nchangetype: modify\n%s: %s\n%4$s: %s\n\n"
         .formatted(group, Cluster.BASE, how, attribute, value);
+  }
+
+  private static String expiry(String how, int year, String dn) {
+    return edit("locums", how, "ratchetMemberEnd", year + "0101000000Z " + dn);
   }
 
   /** As a storage array does, which leaves the file that would show a copy as it was. */
@@ -116,7 +127,14 @@ class ArchiveCommandTest {
     cluster
         .modify(
             "s0",
-            People.delete("ann")
+            expiry("add", 2991, People.dn("ann"))
+                + expiry("delete", 2991, People.dn("ann"))
+                + expiry("add", 2992, People.dn("bob"))
+                + expiry("add", 2993, People.dn("bob"))
+                + edit("locums", "add", "member", People.dn("cat"))
+                + expiry("add", 2994, People.dn("cat"))
+                + expiry("add", 2001, "cn=admin," + Cluster.BASE)
+                + People.delete("ann")
                 + People.replace("bob", "nsAccountLock", "true")
                 + People.replace("cat", "userPassword", "a-long-new-password")
                 + People.add("late")
@@ -187,8 +205,11 @@ class ArchiveCommandTest {
             People.dn("bob") + "  disabled",
             People.dn("cat") + "  password reset",
             "cn=staff," + Cluster.BASE + "  member removed: " + People.dn("bob"),
-            "cn=wheel," + Cluster.BASE + "  memberUid removed: bob")
-        .doesNotContain("leaver", "passer-by", "removed: " + People.dn("cat"));
+            "cn=wheel," + Cluster.BASE + "  memberUid removed: bob",
+            "  membership set to expire at 2993-01-01T00:00:00Z: " + People.dn("bob"),
+            "  membership set to expire at 2001-01-01T00:00:00Z: cn=admin,")
+        .doesNotContain("leaver", "passer-by", "removed: " + People.dn("cat"))
+        .doesNotContain("2991-", "2992-", "2994-");
     assertThat(cluster.lab().directory().resolve("s0/data/history")).isNotEmptyDirectory();
     cluster.lab("start", "s0", "s1").ok();
     cluster.awaitServing("s0", "s1");

@@ -40,6 +40,7 @@ public final class Undone {
   private final Map<Long, Map<String, Deed>> deeds = new HashMap<>();
 
   private final Leavers leavers = new Leavers();
+  private final Expiries expiries = new Expiries();
   private final PlainOp scratch = new PlainOp();
 
   void add(Change change) {
@@ -59,14 +60,24 @@ public final class Undone {
   }
 
   private void edited(Op op, Change change) {
+    long millis = change.stamp().timeMillis();
     for (Edit edit : ChangeSize.editsOf(op)) {
       switch (edit) {
         case Edit.Replace it -> written(op, change, it.attribute(), it.values());
         case Edit.Restate it -> written(op, change, it.attribute(), it.values());
+        case Edit.Value it when it.attribute().equals(Types.MEMBER_END.name()) -> {
+          if (!isOfServer(change)) {
+            expiries.add(op.id(), millis, it);
+          }
+        }
         case Edit.Value it when it.present() ->
             written(op, change, it.attribute(), List.of(it.value()));
-        case Edit.Member _, Edit.MemberName _ when !isOfServer(change) ->
-            leavers.add(op.id(), change.stamp().timeMillis(), edit);
+        case Edit.Member _, Edit.MemberName _ when !isOfServer(change) -> {
+          leavers.add(op.id(), millis, edit);
+          if (edit instanceof Edit.Member it) {
+            expiries.add(op.id(), millis, it);
+          }
+        }
         default -> {}
       }
     }
@@ -118,8 +129,11 @@ public final class Undone {
 
   /** One line for each that concerns an entry of the restored directory, the oldest first. */
   public List<String> lines(Directory restored) {
-    return Stream.concat(
-            deeds.values().stream().flatMap(each -> each.values().stream()), leavers.in(restored))
+    return Stream.of(
+            deeds.values().stream().flatMap(each -> each.values().stream()),
+            leavers.in(restored),
+            expiries.in(restored))
+        .flatMap(some -> some)
         .sorted(
             Comparator.comparingLong(Deed::millis)
                 .thenComparingLong(Deed::entry)

@@ -111,7 +111,7 @@ public final class RestoreCommand implements Callable<Integer> {
               : "Start the server. It will fetch all later changes from any server that has them; to give those up, restore with --whole.");
       if (!undone.isEmpty()) {
         System.out.println(
-            "That has undone these disables, deletes, resets and removals from groups. Make them again if they were right:");
+            "That has undone these disables, deletes, resets, and removals and expiries in groups. Make them again if they were right:");
         undone.forEach(System.out::println);
       }
     }
