@@ -138,12 +138,13 @@ record HistoryRoutes(ServedDirectory served) {
               given.security(), given.caller(), Requester.STEADFAST, given.operator());
       AuthorUndo undo =
           new AuthorUndo(asked, directory, service().own(), writes, served::hearsEverySite);
+      ReadLines audit = served.readLines(request, directory);
       return new Reply(
           200,
           Reply.BINARY,
           sink -> {
             Consumer<Undoing.Line> lines = linesTo(sink.open(Reply.UNKNOWN_LENGTH), request);
-            try {
+            try (UndoReads reads = new UndoReads(undo, audit)) {
               if (!heardAll) {
                 lines.accept(
                     new Undoing.Line(
@@ -151,7 +152,12 @@ record HistoryRoutes(ServedDirectory served) {
                         "",
                         ServedDirectory.SITE_AWAY + " Run this again when it is back."));
               }
-              undo.run(heardAll, lines);
+              undo.run(
+                  heardAll,
+                  line -> {
+                    reads.tells(line);
+                    lines.accept(line);
+                  });
             } catch (IllegalArgumentException refused) {
               lines.accept(
                   new Undoing.Line(Undoing.Kind.PROBLEM, "", String.valueOf(refused.getMessage())));

@@ -81,10 +81,18 @@ record ReconcileRoutes(ServedDirectory served) {
   private <T> Object recover(
       AdminRequest request, Class<T> body, BiFunction<Recoveries, T, Object> step)
       throws IOException {
-    return served.read(directory ->
-        step.apply(
-            new Recoveries(directory, served.writes(request), served::hearsEverySite),
-            request.body(body)));
+    return served.read(
+        request,
+        (directory, trail) -> {
+          Recoveries recoveries =
+              new Recoveries(directory, served.writes(request), served::hearsEverySite);
+          RecoverReads reads = new RecoverReads(trail, directory.schema());
+          T asked = request.body(body);
+          reads.asked(asked);
+          Object answer = step.apply(recoveries, asked);
+          reads.answered(answer);
+          return answer;
+        });
   }
 
   private Object follow(String session, Function<Directory, List<Following.Result>> step)

@@ -2,7 +2,6 @@ package dev.ratchet.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.console.AdminSessions;
 import dev.ratchet.admin.http.AdminRequest;
@@ -55,19 +54,19 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
   /** A {@link #read} that shows entries' values. */
   Object read(AdminRequest request, AuditedRead read) throws IOException {
     return read(directory -> {
-      Security security = server.security().orElseThrow(HttpRefusal::notServing);
-      ReadTrail trail = security.trail(sessions.reader(request), request.client().address());
-      try {
-        return read.from(directory, trail);
-      } finally {
-        String base =
-            request.text("dn").isEmpty() ? directory.base().toString() : request.text("dn");
-        String mark = sessions.holdsSecret(request) ? ", with the cluster secret" : "";
-        if (trail.report("search", base, ResultCode.SUCCESS, request.path() + mark)) {
-          security.audit().awaitLines();
-        }
+      try (ReadLines lines = readLines(request, directory)) {
+        return read.from(directory, lines.trail());
       }
     });
+  }
+
+  ReadLines readLines(AdminRequest request, Directory directory) {
+    Security security = server.security().orElseThrow(HttpRefusal::notServing);
+    return new ReadLines(
+        security.trail(sessions.reader(request), request.client().address()),
+        security.audit(),
+        request.text("dn").isEmpty() ? directory.base().toString() : request.text("dn"),
+        request.path() + (sessions.holdsSecret(request) ? ", with the cluster secret" : ""));
   }
 
   private static void requireCommon(ReplicaHandle run, Directory directory) {

@@ -165,6 +165,53 @@ class PersonsTest {
     }
   }
 
+  @Test
+  void undoAndRecoverLeaveALineForWhatTheyRead() throws IOException {
+    try (Cluster cluster = clusterWithRoles()) {
+      Path backup = home.resolve("backup");
+      cluster.ratchet("backup", backup).ok();
+      String change = "dn: %s\nchangetype: modify\nreplace: %s\n%2$s: 555-0199\n";
+      cluster.modify("s0", change.formatted(dn("monitor"), "mobile")).ok();
+      as(
+              cluster,
+              "administrator",
+              "s0",
+              "recover",
+              "--dry-run",
+              "--attribute",
+              "mobile",
+              backup,
+              dn("monitor"))
+          .ok();
+      assertThat(lines(cluster)).noneMatch(line -> line.contains("\"operation\":\"search"));
+
+      cluster.modify("s0", change.formatted(dn("monitor"), "homePhone")).ok();
+      as(cluster, "administrator", "s0", "recover", "--dry-run", backup, dn("monitor")).ok();
+      String admin = "cn=admin," + Cluster.BASE;
+      as(
+          cluster,
+          "administrator",
+          "s0",
+          "undo",
+          "--dry-run",
+          "--by",
+          admin,
+          "--since",
+          "2000-01-01T00:00:00Z");
+      for (String how :
+          List.of(
+              "search\".*/api/recover/amend", "search-begun\".*/api/undo", "search\".*/api/undo")) {
+        assertThat(lines(cluster))
+            .filteredOn(line -> line.matches(".*\"operation\":\"" + how + ";.*"))
+            .as(how)
+            .singleElement()
+            .asString()
+            .contains("\"actor\":\"" + dn("administrator"), "homePhone", "userPassword")
+            .doesNotContain("555-01", "mobile");
+      }
+    }
+  }
+
   private void assertListsAreAudited(Cluster cluster) throws IOException {
     cluster
         .modify(

@@ -15,6 +15,7 @@ import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.write.request.JointPart;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +40,7 @@ public final class AuthorUndo {
   private final OperatorWrites writes;
   private final BooleanSupplier hearsEverySite;
   private final UndoSpan span;
+  private final Set<AttributeType> attributes = new LinkedHashSet<>();
 
   /**
    * Throws {@link IllegalArgumentException} for a request that makes no sense.
@@ -76,7 +78,7 @@ public final class AuthorUndo {
     Report report = new Report(directory, listener);
     long startMillis = writes.security().timeMillis();
     Set<AttributeType> unique = new Configuration(directory).uniqueTypes();
-    UndoScope scope = new UndoScope(span, history, directory, unique, report::progress);
+    UndoScope scope = new UndoScope(span, history, directory, unique, attributes, report::progress);
     scope.problems.forEach(report::problem);
     UndoRun run =
         new UndoRun(
@@ -114,6 +116,11 @@ public final class AuthorUndo {
       report.problem(
           places.dnOf(group), "others keep replacing its members; run the command again");
     }
+  }
+
+  /** Those whose values it has found to bear on its work so far. For the thread of the run. */
+  public Set<AttributeType> attributes() {
+    return attributes;
   }
 
   /** A replace stamps none of the members that it keeps, so its version cannot protect those. */

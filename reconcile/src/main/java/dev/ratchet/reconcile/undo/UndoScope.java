@@ -34,6 +34,7 @@ final class UndoScope {
 
   private final Directory directory;
   private final Set<AttributeType> unique;
+  private final Set<AttributeType> attributes;
   private final List<UndoSpan> spans;
   private final Ids entries = new Ids();
   private final Ids bearingOnOthers = new Ids();
@@ -49,15 +50,18 @@ final class UndoScope {
   private boolean changesMarks;
   private boolean knowsUses;
 
+  /** {@code attributes} gets those that the changes wrote, and those that may stand in the way. */
   UndoScope(
       UndoSpan undone,
       History history,
       Directory directory,
       Set<AttributeType> unique,
+      Set<AttributeType> attributes,
       Consumer<String> progress) {
     this.directory = directory;
     this.history = history;
     this.unique = unique;
+    this.attributes = attributes;
     VoidChanges earlier = VoidChanges.read(history);
     voids = earlier.after(undone);
     spans = voids.reachedFrom(undone);
@@ -85,6 +89,10 @@ final class UndoScope {
     }
     followLives();
     lives.forEach(this::findUsesFor);
+    if (bearingOnOthers.size() > 0) {
+      attributes.addAll(unique);
+      Stream.of(PosixNumber.values()).forEach(number -> attributes.add(number.type()));
+    }
     // A later gap may hide a change that decides, or the mark of another undo.
     history
         .page(new Query(EntryId.CONFIG, null, sinceMillis, Long.MAX_VALUE, ""))
@@ -161,6 +169,9 @@ final class UndoScope {
 
   private void note(Event event) {
     entries.add(event.entry());
+    event
+        .values()
+        .forEach(each -> attributes.add(directory.schema().attr(each.attribute()).type()));
     if (event.kind() != Event.Kind.MODIFY
         || event.values().stream().anyMatch(this::bearsOnOthers)) {
       bearingOnOthers.add(event.entry());
