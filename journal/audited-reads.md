@@ -19,6 +19,20 @@ These were weighed on paper, and not built:
 
 An answer waits until its line is with the kernel, as a bind's does. These lines stay out of the `.writes` file, since anyone can make them.
 
+## Memberships, and the rescues
+
+The first build audited only the attribute that an answer has. But `memberOf` mirrors `member`, and whoever may add a dynamic group can put any filter into its URL. `MembershipClues` now says what else such a read tells of, and the trail judges those attributes like any other.
+
+| Option | Why not |
+|---|---|
+| Note each attribute that a URL's filter reads as it runs | An index answers a guess that matches nobody without running it. |
+| Count only the groups that the answer names | A group that is missing tells as much. The history and the change log also name groups that the entry has left. |
+| Count every membership for every scope | Each sign-in's `(member=DN)` would have a line under a rule for one ward. So a filter that names its other end counts for that entry alone. |
+
+The price is lines for reads that told nothing of a rule's scope. `AuditedMembershipsTest` has the table.
+
+`recover` and `undo` say where an entry differs from a copy or from its past, which is a compare. They are rare, so their attributes count for every scope.
+
 ## What it costs
 
 `bench speed SEARCH`, 20,000 entries, one server on two cores and the generator on two more, 3 s a run, in turns after one round of warming. The rule names `uid`, so every lookup has a line. Other work shared the cores in the first two rounds. The build before is commit bf57c0ce, which also lacks other changes.

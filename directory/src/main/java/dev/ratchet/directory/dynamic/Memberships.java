@@ -112,6 +112,13 @@ public record Memberships(DynamicGroups groups, Reader reader, LatestChange late
     return groups.all().stream().flatMap(group -> Stream.ofNullable(directory().get(group.id())));
   }
 
+  /** The filters of one group's URLs, or with null those of every group. */
+  public Stream<Filter> filtersOf(@Nullable Entry group) {
+    return (group == null ? groups.all().stream() : Stream.ofNullable(asGroup(group)))
+        .flatMap(each -> each.urls().stream())
+        .map(MemberUrl::filter);
+  }
+
   /** Read from the entry itself, so that a read of another entry does not depend on any group. */
   @Nullable DynamicGroup asGroup(Entry entry) {
     return groups.isEmpty() || !entry.hasUrls()

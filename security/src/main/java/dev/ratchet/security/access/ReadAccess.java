@@ -61,7 +61,13 @@ public final class ReadAccess implements Reader {
   /** Before any other use: what is read for the caller is audited. */
   public ReadAccess leaving(ReadTrail given) {
     trail = given;
+    given.readsThrough(this);
     return this;
+  }
+
+  MembershipClues clues() {
+    return new MembershipClues(
+        directory, memberships, rights().administrator() || readsSomeSecrets());
   }
 
   /**
@@ -230,6 +236,7 @@ public final class ReadAccess implements Reader {
 
   /** An attribute that passed {@link #attribute}, with the values that the caller sees. */
   public @Nullable Attribute asSeen(Entry entry, Attr attr) {
+    trail.looksUp(entry, attr.type());
     Attribute stored = storedAsSeen(entry, attr);
     return memberships == null ? stored : memberships.complete(entry, attr, stored);
   }

@@ -3,6 +3,7 @@ package dev.ratchet.security.access;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.security.policy.AuditRule;
 import java.util.ArrayList;
@@ -29,6 +30,8 @@ public final class ReadTrail {
   private List<AuditRule> rules;
   private final List<AttributeType> tested = new ArrayList<>(0);
   private final List<AttributeType> shown = new ArrayList<>(0);
+  private final List<AttributeType> revealed = new ArrayList<>(0);
+  private @Nullable ReadAccess reader;
   private boolean inScope;
   private long entries;
 
@@ -39,6 +42,11 @@ public final class ReadTrail {
     this.log = log;
     this.current = current;
     rules = current.get();
+  }
+
+  /** The memberships that it hears of are those that this reader sees. */
+  void readsThrough(ReadAccess given) {
+    reader = given;
   }
 
   /** Takes up any change of the rules. */
@@ -53,6 +61,14 @@ public final class ReadTrail {
     if (log != null && (ReadAccess.secret(type) || isRuled(type, entry, false))) {
       note(type, shown);
     }
+    looksUp(entry, type);
+  }
+
+  /**
+   * The answer has what the attribute holds, if anything. That a group is missing tells as much.
+   */
+  void looksUp(@Nullable Entry entry, AttributeType type) {
+    noteClues(type, entry, null, revealed);
   }
 
   /**
@@ -60,15 +76,22 @@ public final class ReadTrail {
    * nothing matches tells something as well, so what is found makes no difference.
    */
   public void tests(AttributeType type, @Nullable Entry base, boolean below) {
-    if (log != null && (ReadAccess.declaredSecret(type) || isRuled(type, base, below))) {
-      note(type, tested);
-    }
+    noteIfAudited(type, base, below, tested);
+    noteClues(type, below ? null : base, null, tested);
   }
 
   /** The same for each of a filter's terms. */
   public void tests(Filter filter, @Nullable Entry base, boolean below) {
     switch (filter) {
-      case Filter.Leaf leaf -> tests(leaf.attr().type(), base, below);
+      case Filter.Leaf leaf -> {
+        noteIfAudited(leaf.attr().type(), base, below, tested);
+        noteClues(
+            leaf.attr().type(),
+            // A chain leads through other entries.
+            below || leaf instanceof Filter.InChain ? null : base,
+            leaf instanceof Filter.Equal equal ? equal.dn() : null,
+            tested);
+      }
       case Filter.Not not -> tests(not.term(), base, below);
       case Filter.And and -> and.terms().forEach(term -> tests(term, base, below));
       case Filter.Or or -> or.terms().forEach(term -> tests(term, base, below));
@@ -123,6 +146,7 @@ public final class ReadTrail {
     inScope = false;
     entries = 0;
     shown.clear();
+    revealed.clear();
     return true;
   }
 
@@ -137,12 +161,32 @@ public final class ReadTrail {
     StringBuilder text = new StringBuilder(how);
     list("; tests ", tested, text);
     list("; returns ", shown, text);
+    list("; reveals ", revealed, text);
     return text.toString();
   }
 
   private static void list(String verb, List<AttributeType> types, StringBuilder text) {
     for (int i = 0; i < types.size(); i++) {
       text.append(i == 0 ? verb : ", ").append(types.get(i).name());
+    }
+  }
+
+  private void noteClues(
+      AttributeType type, @Nullable Entry holder, @Nullable Dn named, List<AttributeType> types) {
+    if (log != null && MembershipClues.areIn(type)) {
+      MembershipClues clues = reader == null ? MembershipClues.STORED : reader.clues();
+      if (hasRules() || clues.mayBeOfSecrets()) {
+        clues
+            .in(type, holder, named)
+            .forEach(clue -> noteIfAudited(clue.type(), clue.entry(), false, types));
+      }
+    }
+  }
+
+  private void noteIfAudited(
+      AttributeType type, @Nullable Entry base, boolean below, List<AttributeType> types) {
+    if (log != null && (ReadAccess.declaredSecret(type) || isRuled(type, base, below))) {
+      note(type, types);
     }
   }
 
