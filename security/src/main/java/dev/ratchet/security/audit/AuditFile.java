@@ -5,7 +5,6 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -23,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class AuditFile {
   private static final System.Logger LOG = System.getLogger(AuditFile.class.getName());
   static final int OLD_FILES = 4;
+
+  /** Room for what comes before the lines after a loss. */
+  private static final int NOTICE_BYTES = 64;
+
+  /** The kernel takes these bytes with no further copy. */
+  private final ByteBuffer usual = ByteBuffer.allocateDirect(32 << 10);
 
   private final Path file;
   private final long maxBytes;
@@ -52,19 +57,11 @@ final class AuditFile {
     if (lines.isEmpty() && dropped == 0) {
       return;
     }
-    ByteArrayOutputStream text = new ByteArrayOutputStream(lines.size() * 256);
-    if (failing) {
-      text.write('\n'); // The failed append may have left half a line.
-    }
-    if (dropped > 0) {
-      text.writeBytes(
-          ("{\"operation\":\"dropped\",\"events\":" + dropped + "}\n").getBytes(US_ASCII));
-    }
-    lines.forEach(text::writeBytes);
+    ByteBuffer text = join(lines);
     try {
       FileChannel open = open();
-      for (ByteBuffer rest = ByteBuffer.wrap(text.toByteArray()); rest.hasRemaining(); ) {
-        open.write(rest);
+      while (text.hasRemaining()) {
+        open.write(text);
       }
       unsynced = true;
       failing = false;
@@ -76,6 +73,24 @@ final class AuditFile {
       failing = true;
       dropped += lines.size();
     }
+  }
+
+  private ByteBuffer join(List<byte[]> lines) {
+    int most = NOTICE_BYTES;
+    for (byte[] line : lines) {
+      most += line.length;
+    }
+    ByteBuffer text = most <= usual.capacity() ? usual.clear() : ByteBuffer.allocate(most);
+    if (failing) {
+      text.put((byte) '\n'); // The failed append may have left half a line.
+    }
+    if (dropped > 0) {
+      text.put(("{\"operation\":\"dropped\",\"events\":" + dropped + "}\n").getBytes(US_ASCII));
+    }
+    for (byte[] line : lines) {
+      text.put(line);
+    }
+    return text.flip();
   }
 
   /** The next append opens the file again, so that an outside tool may move it away. */
