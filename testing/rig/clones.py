@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 
+from rig.link import branch_host
 from rig.load import Load, sleep_until
 from rig.meter import Meter
 from rig.revert import put_back, revert
@@ -34,7 +35,7 @@ def clone_once(copies: list[Server], servers: Servers, load: Load) -> float:
 def clones(servers: Servers) -> list[float]:
     work = servers.options.work
     copies = [
-        replace(servers.victim, home=work / f"c{number}", host=f"203.0.113.{number}")
+        replace(servers.victim, home=work / f"c{number}", host=branch_host(number))
         for number in range(1, servers.options.clones + 1)
     ]
     for copy in copies:

@@ -1,5 +1,6 @@
 """Joins two new network devices by a line with a delay, since not every kernel has netem."""
 
+import errno
 import fcntl
 import os
 import select
@@ -23,6 +24,15 @@ def new_device(name: str) -> int:
     return device
 
 
+def deliver(device: int, packet: bytes) -> None:
+    """A device that is not up yet loses it."""
+    try:
+        os.write(device, packet)
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+
+
 def carry(one: int, other: int, seconds: float) -> None:
     line: deque[tuple[float, int, bytes]] = deque()
     while True:
@@ -32,7 +42,7 @@ def carry(one: int, other: int, seconds: float) -> None:
             packet = os.read(device, LARGEST_PACKET)
             line.append((time.monotonic() + seconds, target, packet))
         while line and line[0][0] <= time.monotonic():
-            os.write(*line.popleft()[1:])
+            deliver(*line.popleft()[1:])
 
 
 def main(one: str, other: str, round_trip_ms: str) -> None:

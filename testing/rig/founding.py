@@ -61,10 +61,21 @@ def import_once(servers: Servers) -> None:
 
 
 def forget_cluster(servers: Servers) -> None:
-    for name in ("s0", "s1", "v", "w", "snapshot", "recordings"):
+    for server in servers.all:
+        shutil.rmtree(server.home, ignore_errors=True)
+    for name in ("snapshot", "recordings"):
         shutil.rmtree(servers.options.work / name, ignore_errors=True)
     for folder in (servers.credentials, f"{servers.credentials}-authority"):
         shutil.rmtree(str(folder), ignore_errors=True)
+
+
+def certify(servers: Servers) -> None:
+    names = ",".join(f"IP:{host}" for host in {server.host for server in servers.all})
+    must(
+        *"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes".split(),
+        *["-subj", "/CN=rig", "-addext", f"subjectAltName={names}", "-days", 365],
+        *["-out", servers.certificate, "-keyout", servers.key],
+    )
 
 
 def found(servers: Servers) -> None:
@@ -72,6 +83,7 @@ def found(servers: Servers) -> None:
     import_once(servers)
     say("founding the cluster")
     forget_cluster(servers)
+    certify(servers)
     imported, first = servers.options.work / "import", servers.sources[0]
     files.copy(imported, first.data)
     init = servers.tool("init", "--keep-entries", "--data", first.data)
@@ -81,9 +93,10 @@ def found(servers: Servers) -> None:
         files.copy(first.data, server.data, twin)
     for server in servers.all:
         server.new_token()
-    # The three oldest are the voters, so the sources have a majority in a cut.
-    servers.up(servers.all[:3])
-    servers.up(servers.all[3:])
+    # The oldest are the voters, so the sources have a majority in a cut.
+    voters = 2 * len(servers.sources) - 1
+    servers.up(servers.all[:voters])
+    servers.up(servers.all[voters:])
     servers.stop(servers.all)
 
 
@@ -100,6 +113,7 @@ def append_backlog(
         must(
             *servers.tool("bench", "backlog", stopped.data),
             *[*hospital(options), *keys(options), "--changes", changes],
-            *["--before", before, "--out", options.work / note],
+            *["--before", before] * bool(before),
+            *["--out", options.work / note],
             env=servers.environment("-Xmx4g"),
         )

@@ -12,6 +12,14 @@ NEAR, FAR = "192.0.2.1", "192.0.2.2"
 BYPASS = {NEAR: "198.51.100.1", FAR: "198.51.100.2"}
 
 
+def branch_host(number: int) -> str:
+    return f"203.0.113.{number}"
+
+
+def bypass(host: str) -> str:
+    return BYPASS.get(host) or host.replace("203.0.113.", "198.18.0.")
+
+
 def new_namespace(processes: Processes, name: str) -> int:
     """Returns the process that holds it."""
     hold = ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"]
@@ -76,11 +84,17 @@ class Link:
             (inside, f"ip route add default via {FAR}"),
             (self.beyond, f"ip route add {host} dev {device}"),
             (self.sides[NEAR], f"ip route add {host} via {FAR}"),
+            (inside, f"ip addr add {bypass(host)} dev lo"),
+            (
+                self.beyond,
+                f"ip route add {bypass(host)} via {host} dev {device} onlink",
+            ),
+            (self.sides[NEAR], f"ip route add {bypass(host)} via {BYPASS[FAR]}"),
         ):
             must(*side, *line.split())
 
     def queue(self, discipline: str) -> None:
-        for side in self.sides.values():
+        for side in (self.sides[NEAR], self.beyond):
             must(*side, *f"tc qdisc replace dev capped root {discipline}".split())
 
     def bytes_sent(self) -> int:

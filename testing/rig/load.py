@@ -21,8 +21,9 @@ MOST_IN_ONE_SEARCH = 2_000_000
 class Load:
     """A wrong answer or a broken promise ends the rig with an error."""
 
-    def __init__(self, servers: Servers) -> None:
+    def __init__(self, servers: Servers, shard: int = 0, shards: int = 1) -> None:
         self.servers, self.options = servers, servers.options
+        self.name, self.shard = f"load-{shard}", f"{shard}/{shards}"
         self.recordings = self.options.work / "recordings"
         self.recordings.mkdir(exist_ok=True)
         self.recording = Path()
@@ -33,36 +34,41 @@ class Load:
     def bench(self, verb: str, targets: list[Server]) -> Words:
         """It runs beside the first target, so that only replication crosses the link."""
         servers = self.servers
-        urls = ",".join(f"ldap://127.0.0.1:{server.port}" for server in targets)
+        apart = len({server.host for server in targets}) > 1
+        urls = ",".join(
+            f"ldap://{server.host if apart else '127.0.0.1'}:{server.port}"
+            for server in targets
+        )
         return [
             *servers.beside(targets[0]),
             *servers.tool("bench", verb, "--json", cpus=self.options.cpus[3]),
             *hospital(self.options),
             *["--url", urls, "--password-file", servers.password_file],
+            *["--starttls", "--ca", servers.certificate] * apart,
         ]
 
     def begin(self, targets: list[Server], writes: int, seconds: int) -> float:
         """Returns the time at which the clients start."""
         start = math.ceil(time.time()) + SECONDS_TO_CONNECT
-        self.recording = self.recordings / f"{start}.rec"
+        self.recording = self.recordings / f"{start}-{self.name}.rec"
         words = [*self.bench("shift", targets), *keys(self.options)]
         words += ["--reads", self.options.reads, "--writes", writes, "--sessions", 256]
         words += ["--start-at", start, "--warm-up", 0, "--seconds", seconds]
-        words += ["--threads", 2, "--out", self.recording]
+        words += ["--shard", self.shard, "--threads", 2, "--out", self.recording]
         output = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
-        self.servers.processes.start("load", words, env=self.environment, **output)
+        self.servers.processes.start(self.name, words, env=self.environment, **output)
         return start
 
     def end(self) -> dict[str, Any]:
         """Waits for the clients. Writes that were saved alone are no fault in a cut."""
-        out, error = self.servers.processes.running["load"].communicate()
+        out, error = self.servers.processes.running[self.name].communicate()
         if not out or json.loads(out)["wrong_answers"]:
             sys.exit(f"the load failed:\n{out.decode()}{error.decode()}")
         return json.loads(out)
 
     def close(self) -> None:
         """A recording that is cut short would fail every later check of these servers."""
-        clients = self.servers.processes.running.get("load")
+        clients = self.servers.processes.running.get(self.name)
         if clients and clients.poll() is None:
             say("letting the clients finish their recording")
             clients.communicate()
@@ -104,6 +110,15 @@ class Load:
             if not promises or not all(promise["kept"] for promise in promises):
                 sys.exit(f"the check failed:\n{promises}\n{done.stderr.decode()}")
             say("kept: " + ", ".join(promise["promise"] for promise in promises))
+
+    def compare_servers(self) -> None:
+        if not self.options.no_scan:
+            say("comparing the servers")
+            source = self.servers.sources[0]
+            verify = self.servers.tool(
+                "verify", "--config", source.home / "ratchet.conf"
+            )
+            say(must(*verify, env=self.environment).strip())
 
 
 def sleep_until(moment: float) -> None:

@@ -23,12 +23,15 @@ class Options:
     backlog: int
     own_backlog: int
     clones: int
+    mates: int
+    sick: bool
     live: int
     zipf: bool
     realistic: bool
     runs: int
     again: bool
     writes: int
+    source_writes: int
     reads: int
     quiet: int
     settle: int
@@ -73,11 +76,14 @@ def parse() -> Options:
     behind("--live", type=int, default=0, help="seconds of clients' writes to revert")
     add("--own-backlog", type=int, default=0, help="changes of the healing site")
     add("--clones", type=int, default=7, help="they share the victim's cores")
+    add("--mates", type=int, default=1, help="of the victim, in a heal")
+    add("--sick", action="store_true", help="slow one mate, and kill another")
     add("--zipf", action="store_true", help="uneven keys")
     add("--realistic", action="store_true", help="irregular data from 320 origins")
     add("--runs", type=int, default=3, help="a heal makes a new backlog for each")
     add("--again", action="store_true", help="revert to the last snapshot again")
     add("--writes", type=int, default=3000, help="a second")
+    add("--source-writes", type=int, default=0, help="a second, during a heal")
     add("--reads", type=int, default=5000, help="a second")
     add(
         "--quiet",
@@ -94,7 +100,7 @@ def parse() -> Options:
         "--cpus",
         type=cpu_lists,
         default="0-3/4-6/7-9/10-11",
-        help="of the victim, two sources, the load and, in a heal, the victim's mate",
+        help="of the victim, two sources, the load and, in a heal, the victim's mates",
     )
     add("--link", default="1gbit", help="the rate each way, as tc writes it")
     add("--round-trip-ms", type=int, default=0, help="of the link")
@@ -108,4 +114,6 @@ def parse() -> Options:
         parser.error("give 1 to 249 --clones, and a --backlog in place of --live")
     if options.own_backlog and (options.trial != "heal" or options.realistic):
         parser.error("--own-backlog is only for a heal, and not with --realistic")
+    if not 1 + 3 * options.sick <= options.mates < 250:
+        parser.error("give 1 to 249 --mates, and 4 or more with --sick")
     return options

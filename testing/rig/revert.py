@@ -74,12 +74,12 @@ def await_quiet(servers: Servers, server: Server, seconds: int) -> None:
 def digest_backlog(servers: Servers) -> None:
     """On all cores, a source does the merging and folding that it would have had hours for."""
     say("replaying the backlog")
-    first, second = servers.sources
+    first, *others = servers.sources
     servers.start(replace(first, cpus=",".join(servers.options.cpus)))
     await_quiet(servers, first, 2)
-    servers.up([second])
+    servers.up(others)
     servers.save_add(first)
-    servers.stop([second], signal.SIGKILL)
+    servers.stop(others, signal.SIGKILL)
     say("waiting for the source's upkeep")
     await_quiet(servers, first, servers.options.quiet)
     servers.stop([first])

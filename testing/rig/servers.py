@@ -15,7 +15,7 @@ from harness.connection import Connection
 from harness.lab import ADMIN_PORT_OFFSET, PEER_PORT_OFFSET
 from rig.caps import Caps
 from rig.host import Processes, Words
-from rig.link import BYPASS, FAR, NEAR, Link
+from rig.link import FAR, NEAR, Link, branch_host, bypass
 from rig.options import Options
 
 BASE = "dc=fernwood,dc=example"
@@ -40,7 +40,7 @@ class Server:
 
     @property
     def url(self) -> str:
-        return f"ldap://{BYPASS.get(self.host, self.host)}:{self.port}"
+        return f"ldap://{bypass(self.host)}:{self.port}"
 
     @property
     def address(self) -> str:
@@ -54,15 +54,22 @@ class Servers:
     def __init__(self, options: Options, processes: Processes, link: Link) -> None:
         self.options, self.processes, self.link = options, processes, link
         work, cpus = options.work, options.cpus
+        # Five servers or more have five voters, of which the sources must be most.
+        count = 3 if options.trial == "heal" and options.mates > 1 else 2
         self.sources = [
-            Server(work / f"s{i}", NEAR, 20000 + i, cpus[1 + i]) for i in range(2)
+            Server(work / f"s{i}", NEAR, 20000 + i, cpus[1 + i % 2])
+            for i in range(count)
         ]
         self.victim = Server(work / "v", FAR, 20002, cpus[0])
         self.far = [self.victim]
         if options.trial == "heal":
-            self.far.append(Server(work / "w", FAR, 20003, cpus[-1]))
+            for number in range(1, options.mates + 1):
+                host = branch_host(number)
+                link.branch(host)
+                self.far.append(Server(work / f"w{number}", host, 20003, cpus[-1]))
         self.all = self.sources + self.far
         self.credentials = work / "credentials"
+        self.certificate, self.key = work / "ldap.crt", work / "ldap.key"
         self.password_file = work / "admin-password"
         self.caps: dict[Server, Caps] = {}
 
@@ -100,8 +107,8 @@ class Servers:
             "peers": ",".join(peer.address for peer in self.all),
             "ldap-listen": f"0.0.0.0:{server.port}",
             "admin-listen": f"0.0.0.0:{server.port + ADMIN_PORT_OFFSET}",
-            "tls-certificate": self.credentials / "ldap.crt",
-            "tls-key": self.credentials / "ldap.key",
+            "tls-certificate": self.certificate,
+            "tls-key": self.key,
             "cache-size": "3G" if far else "2G",
             "audit-log": "none",
         }
@@ -163,7 +170,7 @@ class Servers:
 
     def sign_in(self, server: Server, marks: dict[str, float]) -> Connection:
         """As the administrator. The connection is closed if that failed."""
-        # The certificate does not name the rig's private addresses.
+        # The certificate does not name the bypass's addresses.
         ldap.set_option(ldap.OPT_X_TLS_REQUIRE_CERT, ldap.OPT_X_TLS_NEVER)
         password = self.password_file.read_text().strip()
         connection = Connection(server.url, 30)
