@@ -17,8 +17,6 @@ import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.record.LayerOffer;
 import dev.ratchet.replication.record.Mount;
 import dev.ratchet.replication.wire.Message.Fetching;
-import dev.ratchet.replication.wire.Message.LayerAsk;
-import dev.ratchet.replication.wire.Message.LayerRelease;
 import dev.ratchet.replication.wire.Message.LayerReply;
 import dev.ratchet.replication.wire.Message.LayersBusy;
 import java.util.ArrayDeque;
@@ -63,6 +61,41 @@ final class LayerFetch {
    */
   record Taken(Peer from, LayerOffer offer, Mount gain, long beganAt, boolean onTrial) {}
 
+  private sealed interface Stage {}
+
+  private record Idle() implements Stage {}
+
+  private record Asking(long patientUntil) implements Stage {}
+
+  private sealed interface Accepted extends Stage {
+    Taken taken();
+
+    /** What the files would add. */
+    default Mount gain() {
+      return taken().gain;
+    }
+  }
+
+  private record Copying(Taken taken, FetchPace pace) implements Accepted {}
+
+  /** The offer's files are here. Further ones may be on their way. */
+  private sealed interface Arrived extends Accepted {
+    TopUp topUp();
+
+    @Override
+    default Mount gain() {
+      return topUp().gain();
+    }
+  }
+
+  private record Readying(Taken taken, TopUp topUp) implements Arrived {}
+
+  /** The store is ready for all that has arrived. */
+  private record Readied(Taken taken, TopUp topUp) implements Arrived {}
+
+  /** Only its mates keep this server from mounting. */
+  private record Waiting(Taken taken, TopUp topUp, MountBarrier barrier) implements Arrived {}
+
   private record Unapplied(LayerOffer offer, long lastUsn) {}
 
   private final LocalRun self;
@@ -80,22 +113,14 @@ final class LayerFetch {
   private final Map<String, Long> shunnedUntil = new HashMap<>();
   private final Map<String, Long> replayedUntil = new HashMap<>();
   private final Map<String, Integer> failures = new HashMap<>();
-  private @Nullable Peer source;
-  private @Nullable Taken taken;
+  private final Loan loan = new Loan(this::nextTicket);
+  private Stage stage = new Idle();
+
+  /** Names the fetch or the readying whose end this server waits for. */
+  private long storeTicket;
+
   private @Nullable String lackOfRoom;
   private long lackOfRoomUntil;
-
-  /** Present once the files have arrived. */
-  private @Nullable TopUp topUp;
-
-  /** Whether the store is ready for all that has arrived. */
-  private boolean readied;
-
-  /** Present while this server waits only for its mates. */
-  private @Nullable MountBarrier barrier;
-
-  /** Present until the files have arrived. */
-  private @Nullable FetchPace pace;
 
   /** When a mate was first ready with layers while this server was not. */
   private long awaitedAt = NEVER;
@@ -106,8 +131,6 @@ final class LayerFetch {
   private long healBeganAt = NEVER;
 
   private long lastTicket;
-  private long question;
-  private long patientUntil;
   private long mountedAt;
   private long mountedChanges;
 
@@ -137,8 +160,12 @@ final class LayerFetch {
     vector = log.ledger().vector();
   }
 
+  private long nextTicket() {
+    return ++lastTicket;
+  }
+
   boolean isUnderWay() {
-    return source != null || taken != null;
+    return !(stage instanceof Idle);
   }
 
   boolean mayAsk(Peer peer) {
@@ -150,11 +177,9 @@ final class LayerFetch {
   }
 
   void ask(Peer peer) {
-    source = peer;
-    patientUntil = self.now() + PATIENCE_MILLIS;
+    stage = new Asking(self.now() + PATIENCE_MILLIS);
     site.asking(peer);
-    question = ++lastTicket;
-    peer.send(new LayerAsk(question, vector.headsSince(0)));
+    loan.ask(peer, vector.headsSince(0));
     if (!peer.isLocal()) {
       // The other site's writes may be waiting for this backlog to cross.
       layers.dial(peer.address());
@@ -162,9 +187,9 @@ final class LayerFetch {
   }
 
   void received(Peer peer, LayersBusy busy) {
-    if (topUp != null) {
-      topUp.received(peer, busy);
-    } else if (peer.equals(source) && busy.question() == question) {
+    if (stage instanceof Arrived arrived) {
+      arrived.topUp().received(peer, busy);
+    } else if (loan.isAnsweredBy(peer, busy.question())) {
       end();
       peer.inbound().postpone(self.now() + BUSY_MILLIS);
       if (!busy.borrower().isEmpty()) {
@@ -178,10 +203,10 @@ final class LayerFetch {
   }
 
   void received(Peer peer, LayerReply reply) {
-    if (topUp != null) {
-      topUp.received(peer, reply);
+    if (stage instanceof Arrived arrived) {
+      arrived.topUp().received(peer, reply);
     }
-    if (!peer.equals(source) || reply.question() != question) {
+    if (!loan.isAnsweredBy(peer, reply.question())) {
       return;
     }
     LayerOffer offer = reply.offer() == null ? null : reply.offer().beyond(vector::head);
@@ -201,8 +226,9 @@ final class LayerFetch {
       // A mate has asked over another link, and got its offer first.
       end();
     } else {
-      taken = new Taken(peer, offer, gain, self.now(), wastesWan(peer, offer, gain.count()));
-      pace = new FetchPace(self, peers);
+      Taken taken = new Taken(peer, offer, gain, self.now(), wastesWan(peer, offer, gain.count()));
+      stage = new Copying(taken, new FetchPace(self, peers));
+      storeTicket = loan.ticket();
       healBeganAt = Math.min(healBeganAt, self.now());
       hasFiles = true;
       lackOfRoom = null;
@@ -217,7 +243,7 @@ final class LayerFetch {
               + " changes in "
               + (gain.bytes() >> 20)
               + " MB");
-      layers.fetch(question, peer.address(), !peer.isLocal(), gain.layers());
+      layers.fetch(storeTicket, peer.address(), !peer.isLocal(), gain.layers());
     }
   }
 
@@ -259,27 +285,35 @@ final class LayerFetch {
 
   /** From here on the source may fail, or supply another. */
   void arrived(long ticket) {
-    if (ticket == question && taken != null) {
-      pace = null;
-      release();
-      topUp = new TopUp(self, log, peers, layers, site, supply, () -> ++lastTicket, taken);
-    } else if (topUp == null || !topUp.arrived(ticket)) {
-      return;
+    if (stage instanceof Copying copying && ticket == loan.ticket()) {
+      loan.release();
+      Taken taken = copying.taken;
+      ready(
+          ticket,
+          taken,
+          new TopUp(self, log, peers, layers, site, supply, this::nextTicket, taken));
+    } else if (stage instanceof Arrived arrived && arrived.topUp().arrived(ticket)) {
+      ready(ticket, arrived.taken(), arrived.topUp());
     }
-    question = ticket;
-    readied = false;
+  }
+
+  private void ready(long ticket, Taken taken, TopUp topUp) {
+    stage = new Readying(taken, topUp);
+    storeTicket = ticket;
     layers.ready(ticket, topUp.gain().layers());
   }
 
   void fetched(long ticket, Layers.@Nullable Failure failure) {
-    if (ticket != question || taken == null) {
-      if (topUp != null) {
-        topUp.failed(ticket);
+    if (!(stage instanceof Accepted accepted) || ticket != storeTicket) {
+      if (stage instanceof Arrived arrived) {
+        arrived.topUp().failed(ticket);
       }
     } else if (failure == null) {
       failures.clear();
       sources.forgive();
-      readied = true;
+      if (stage instanceof Readying(Taken taken, TopUp topUp)) {
+        stage = new Readied(taken, topUp);
+      }
     } else if (failure.lacksRoom()) {
       lackOfRoom = "No room to fetch the latest values: " + failure.cause() + ". Free some space.";
       lackOfRoomUntil = self.now() + 2 * SHUNNED_MILLIS;
@@ -288,7 +322,7 @@ final class LayerFetch {
       end();
       discardFiles();
     } else {
-      fail(taken.from, failure.cause());
+      fail(accepted.taken().from, failure.cause());
     }
   }
 
@@ -320,50 +354,60 @@ final class LayerFetch {
     while (!unapplied.isEmpty() && unapplied.element().lastUsn <= applier.appliedUsn()) {
       unapplied.remove();
     }
-    if (pace != null) {
-      pace.measure(layers.intake());
+    if (stage instanceof Copying copying) {
+      copying.pace.measure(layers.intake());
+    } else if (stage instanceof Arrived arrived) {
+      awaitSite(arrived.taken(), arrived.topUp());
     }
-    if (taken != null && topUp != null) {
-      awaitSite(taken, topUp);
-    }
-    outrun = taken != null && barrier == null && self.isServing() && (outrun || isOutrun(taken));
-    if (taken != null && (topUp == null ? taken.gain : topUp.gain()).isCoveredBy(vector::head)) {
+    outrun =
+        stage instanceof Accepted accepted
+            && !(stage instanceof Waiting)
+            && self.isServing()
+            && (outrun || isOutrun(accepted.taken()));
+    if (stage instanceof Accepted accepted && accepted.gain().isCoveredBy(vector::head)) {
       end();
-    } else if (source != null) {
-      // Keeps the link from being closed as idle. On a slow line the files hold up its pulses.
-      peers.reach(source.address());
-      if (source.isLocal() ? !source.isInReach() : source.isClosed()) {
-        fail(source, "it is out of reach");
-      } else if (taken == null && self.reached(patientUntil)) {
-        sources.passOver(source);
-        fail(source, "it made no offer");
-      } else if (pace != null && pace.unfedMillis() > PATIENCE_MILLIS && site.isReady(source)) {
-        sources.passOver(source);
-        fail(source, "it sends nothing");
-      } else if (pace != null && pace.hangs()) {
-        release();
-      } else if (taken != null && isSlowerThanReplay(taken)) {
-        self.note(Notice.CATCHING_UP, "the line is too slow for layers that are mostly held here");
-        turnToReplay(source);
-        end();
-      }
-    } else if (taken != null
-        && topUp != null
-        && barrier != null
+    } else if (loan.source() instanceof Peer source) {
+      watch(source);
+    } else if (stage instanceof Waiting(Taken taken, TopUp topUp, MountBarrier barrier)
         && self.disk().hasRoom()
         && barrier.isOpen()) {
       mount(topUp.whole(), topUp.gain(), taken.beganAt);
     }
-    log.setAwaitsLayers(taken != null);
+    log.setAwaitsLayers(stage instanceof Accepted);
   }
 
-  private void awaitSite(Taken fetch, TopUp more) {
+  private void watch(Peer source) {
+    // Keeps the link from being closed as idle. On a slow line the files hold up its pulses.
+    peers.reach(source.address());
+    if (source.isLocal() ? !source.isInReach() : source.isClosed()) {
+      fail(source, "it is out of reach");
+    } else if (stage instanceof Asking asking && self.reached(asking.patientUntil)) {
+      sources.passOver(source);
+      fail(source, "it made no offer");
+    } else if (stage instanceof Copying(Taken taken, FetchPace pace)) {
+      if (pace.unfedMillis() > PATIENCE_MILLIS && site.isReady(source)) {
+        sources.passOver(source);
+        fail(source, "it sends nothing");
+      } else if (pace.hangs()) {
+        loan.release();
+      } else if (isSlowerThanReplay(taken)) {
+        self.note(Notice.CATCHING_UP, "the line is too slow for layers that are mostly held here");
+        turnToReplay(source);
+        end();
+      }
+    }
+  }
+
+  private void awaitSite(Taken taken, TopUp topUp) {
     MemberLists members = log.ledger().siteLists().of(self.settings().site());
-    more.advance(readied, members.hasQuorum(site.waiting()));
-    if (!readied || more.isPending()) {
-      barrier = null;
-    } else if (barrier == null) {
-      barrier = new MountBarrier(self, peers, site, members, healBeganAt, fetch.beganAt);
+    boolean readied = !(stage instanceof Readying);
+    topUp.advance(readied, members.hasQuorum(site.waiting()));
+    if (readied && topUp.isPending()) {
+      stage = new Readied(taken, topUp);
+    } else if (stage instanceof Readied) {
+      MountBarrier barrier =
+          new MountBarrier(self, peers, site, members, healBeganAt, taken.beganAt);
+      stage = new Waiting(taken, topUp, barrier);
       awaitedAt = NEVER;
     }
   }
@@ -374,7 +418,7 @@ final class LayerFetch {
   private void mount(LayerOffer offer, Mount gain, long beganAt) {
     Mount mount = offer.mountOn(vector::countedHead);
     end();
-    forgetHeal();
+    healBeganAt = NEVER;
     if (mount == null || !log.mount(new Mount(gain.layers(), mount.ranges(), mount.controls()))) {
       return;
     }
@@ -398,16 +442,19 @@ final class LayerFetch {
 
   /** The source, if it lags and this server waits for it. */
   @Nullable Peer laggingSource() {
-    return source != null && source.lags() && (pace == null || pace.isHeldUpBySource())
+    return loan.source() instanceof Peer source
+            && source.lags()
+            && (!(stage instanceof Copying copying) || copying.pace.isHeldUpBySource())
         ? source
         : null;
   }
 
   Fitness.Fetch standing() {
-    if (taken == null || barrier != null) {
-      return Fitness.Fetch.NONE;
-    }
-    return outrun ? Fitness.Fetch.OUTRUN : pace == null ? Fitness.Fetch.SOUND : pace.standing();
+    return switch (stage) {
+      case Idle _, Asking _, Waiting _ -> Fitness.Fetch.NONE;
+      case Copying copying -> outrun ? Fitness.Fetch.OUTRUN : copying.pace.standing();
+      case Readying _, Readied _ -> outrun ? Fitness.Fetch.OUTRUN : Fitness.Fetch.SOUND;
+    };
   }
 
   /** Whether mates that were ready have mounted without this server, or have waited long enough. */
@@ -423,48 +470,32 @@ final class LayerFetch {
 
   /** The mates that keep it from mounting what it has fetched. */
   List<String> awaitedMates() {
-    return barrier == null ? List.of() : barrier.overdue();
+    return stage instanceof Waiting waiting ? waiting.barrier.overdue() : List.of();
   }
 
   /** Drops whatever is under way. The files that have arrived stay. */
   void end() {
     layers.cancelFetch();
-    if (topUp != null) {
-      topUp.cancel();
+    if (stage instanceof Arrived arrived) {
+      arrived.topUp().cancel();
+    } else if (stage instanceof Copying copying) {
+      supply.withdraw(copying.taken.offer);
     }
-    if (taken != null) {
-      if (source != null || pace != null) {
-        supply.withdraw(taken.offer);
-      }
+    if (stage instanceof Accepted) {
       peers.all().forEach(peer -> peer.inbound().retryIfBehind());
     }
-    release();
-    taken = null;
-    topUp = null;
-    readied = false;
-    barrier = null;
-    pace = null;
+    loan.release();
+    stage = new Idle();
     awaitedAt = NEVER;
     outrun = false;
-  }
-
-  private void release() {
-    if (source != null) {
-      source.send(new LayerRelease());
-      source = null;
-    }
   }
 
   /** Files of a failed fetch stay until the catch-up is over, since the next may need the same. */
   void tidy() {
     if (self.isServing() && !isUnderWay()) {
-      forgetHeal();
+      healBeganAt = NEVER;
       discardFiles();
     }
-  }
-
-  private void forgetHeal() {
-    healBeganAt = NEVER;
   }
 
   /** Not while the store needs them for a mount, which may be an earlier run's. */
@@ -479,19 +510,21 @@ final class LayerFetch {
   List<LayerOffer> unappliedOffers() {
     List<LayerOffer> offers = new ArrayList<>();
     unapplied.forEach(each -> offers.add(each.offer));
-    if (taken != null) {
-      offers.add(taken.offer);
+    if (stage instanceof Accepted accepted) {
+      offers.add(accepted.taken().offer);
     }
-    if (topUp != null && topUp.further() instanceof LayerOffer further) {
+    if (stage instanceof Arrived arrived
+        && arrived.topUp().further() instanceof LayerOffer further) {
       offers.add(further);
     }
     return offers;
   }
 
   Fetching news() {
-    if (taken != null) {
-      return new Fetching(
-          topUp == null ? taken.offer.end() : topUp.end(), barrier != null, supply.borrower());
+    if (stage instanceof Copying copying) {
+      return new Fetching(copying.taken.offer.end(), false, supply.borrower());
+    } else if (stage instanceof Arrived arrived) {
+      return new Fetching(arrived.topUp().end(), stage instanceof Waiting, supply.borrower());
     }
     return self.isServing() && lackOfRoom() == null && site.areComingToClients()
         ? Fetching.SEEKING
@@ -499,12 +532,13 @@ final class LayerFetch {
   }
 
   ReplicaStatus.@Nullable CatchUp progress() {
-    if (taken == null) {
+    if (!(stage instanceof Accepted accepted)) {
       return null;
     }
+    Taken taken = accepted.taken();
     long count = taken.gain.count();
     long arrived =
-        source == null
+        loan.source() == null
             ? count
             : (long) ((double) count * layers.intake().bytes() / taken.gain.bytes());
     return new ReplicaStatus.CatchUp(arrived, count - arrived, self.now() - taken.beganAt);

@@ -13,8 +13,6 @@ import dev.ratchet.replication.record.HighestUsns;
 import dev.ratchet.replication.record.LayerOffer;
 import dev.ratchet.replication.record.Mount;
 import dev.ratchet.replication.record.Position;
-import dev.ratchet.replication.wire.Message.LayerAsk;
-import dev.ratchet.replication.wire.Message.LayerRelease;
 import dev.ratchet.replication.wire.Message.LayerReply;
 import dev.ratchet.replication.wire.Message.LayersBusy;
 import java.util.List;
@@ -40,14 +38,13 @@ final class TopUp {
   private final Layers layers;
   private final SiteFetches site;
   private final LayerSupply supply;
-  private final LongSupplier tickets;
+  private final Loan loan;
   private final Peer firstSource;
 
   /** All that has arrived, as one offer, and what it adds. */
   private LayerOffer whole;
 
   private Mount gain;
-  private @Nullable Peer source;
 
   /** The further layers, from when they are offered. */
   private @Nullable LayerOffer further;
@@ -55,7 +52,6 @@ final class TopUp {
   private boolean wasReadied;
   private boolean wasAwaited;
   private int failures;
-  private long ticket;
   private long arrivedBytes;
   private long movedAt;
 
@@ -75,7 +71,7 @@ final class TopUp {
     this.layers = layers;
     this.site = site;
     this.supply = supply;
-    this.tickets = tickets;
+    loan = new Loan(tickets);
     vector = log.ledger().vector();
     firstSource = first.from();
     whole = first.offer();
@@ -102,7 +98,7 @@ final class TopUp {
 
   /** Whether the mount is to wait. */
   boolean isPending() {
-    return source != null || (isAllowed() && site.announces(this::hasLater));
+    return loan.source() != null || (isAllowed() && site.announces(this::hasLater));
   }
 
   /** A mate of an earlier release would mount less than the others. */
@@ -120,7 +116,7 @@ final class TopUp {
    * its mates is.
    */
   void advance(boolean readied, boolean awaited) {
-    if (source != null) {
+    if (loan.source() instanceof Peer source) {
       watch(source);
     } else if (isPending()) {
       if (site.endOfChain(this::hasLater) instanceof Peer relay) {
@@ -161,12 +157,10 @@ final class TopUp {
 
   private void ask(Peer peer) {
     layers.cancelFetch();
-    source = peer;
     further = null;
-    ticket = tickets.getAsLong();
     arrivedBytes = 0;
     movedAt = peers.clock().awake();
-    peer.send(new LayerAsk(ticket, heads()));
+    loan.ask(peer, heads());
   }
 
   private void watch(Peer from) {
@@ -176,19 +170,19 @@ final class TopUp {
       movedAt = peers.clock().awake();
     }
     if (from.isClosed() || peers.clock().reached(movedAt + PATIENCE_MILLIS)) {
-      failed(ticket);
+      fail(from);
     }
   }
 
   void received(Peer peer, LayersBusy busy) {
-    if (peer.equals(source) && busy.question() == ticket) {
+    if (loan.isAnsweredBy(peer, busy.question())) {
       peer.inbound().postpone(self.now() + LayerFetch.BUSY_MILLIS);
       cancel();
     }
   }
 
   void received(Peer peer, LayerReply reply) {
-    if (!peer.equals(source) || reply.question() != ticket) {
+    if (!loan.isAnsweredBy(peer, reply.question())) {
       return;
     }
     HighestUsns held = held();
@@ -198,7 +192,7 @@ final class TopUp {
         || !offer.continues(held::of)
         || !offer.follows(whole)
         || !(hasLater(peer) || Lag.isFarBelow(offer.bytes(), gain.bytes()))) {
-      failed(ticket);
+      fail(peer);
       return;
     }
     self.note(
@@ -211,17 +205,17 @@ final class TopUp {
     further = offer;
     movedAt = peers.clock().awake();
     supply.outdate(whole.end());
-    layers.fetchFurther(ticket, peer.address(), !peer.isLocal(), offer.files());
+    layers.fetchFurther(loan.ticket(), peer.address(), !peer.isLocal(), offer.files());
   }
 
   /** Returns whether the mount has grown. */
   boolean arrived(long fetch) {
-    if (source == null || fetch != ticket || further == null) {
+    if (loan.source() == null || fetch != loan.ticket() || further == null) {
       return false;
     }
     LayerOffer both = whole.then(further);
     if (!(both.mountOn(vector::countedHead) instanceof Mount mount)) {
-      failed(ticket);
+      failed(fetch);
       return false;
     }
     whole = both;
@@ -231,34 +225,31 @@ final class TopUp {
             Stream.concat(gain.layers().stream(), further.files().stream()).toList(),
             mount.ranges(),
             mount.controls());
-    release();
+    loan.release();
     return true;
   }
 
   void failed(long fetch) {
-    if (source != null && fetch == ticket) {
-      failures++;
-      source.inbound().postpone(self.now() + PATIENCE_MILLIS);
-      cancel();
+    if (loan.source() instanceof Peer source && fetch == loan.ticket()) {
+      fail(source);
     }
+  }
+
+  private void fail(Peer source) {
+    failures++;
+    source.inbound().postpone(self.now() + PATIENCE_MILLIS);
+    cancel();
   }
 
   /** Drops the further layers that have yet to arrive. */
   void cancel() {
-    if (source != null) {
+    if (loan.source() != null) {
       layers.cancelFetch();
       if (further != null) {
         supply.withdraw(further);
       }
       further = null;
-      release();
-    }
-  }
-
-  private void release() {
-    if (source != null) {
-      source.send(new LayerRelease());
-      source = null;
+      loan.release();
     }
   }
 }
