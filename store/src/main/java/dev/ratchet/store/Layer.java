@@ -30,14 +30,12 @@ public final class Layer implements Level {
     }
   }
 
-  /** No merge joins it with later layers while an offer's receiver may ask for those alone. */
-  public final AtomicInteger offersEndingHere = new AtomicInteger();
-
   volatile LayerList.Item item;
   volatile boolean folding;
 
   private final LayerFolder folder;
   private final AtomicInteger users = new AtomicInteger(1);
+  private final AtomicInteger offersEndingHere = new AtomicInteger();
   private final AtomicReference<@Nullable Open> open = new AtomicReference<>();
   private volatile long @Nullable [] parents;
 
@@ -74,6 +72,17 @@ public final class Layer implements Level {
   public void loadDirectories() {
     open().shared.loadDirectories();
     var _ = parents();
+  }
+
+  /** No merge joins it with later layers while an offer's receiver may ask for those alone. */
+  public boolean endsAnOffer() {
+    return offersEndingHere.get() > 0;
+  }
+
+  /** It ends an offer until the result is run, which must be done once. */
+  public Runnable markAsEndOfOffer() {
+    offersEndingHere.incrementAndGet();
+    return offersEndingHere::decrementAndGet;
   }
 
   void retain() {

@@ -36,6 +36,7 @@ public final class LayerExchange {
     private final HeldLayers held;
     private final List<Offered> layers;
     private final long lastUsn;
+    private final Runnable unmark;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private Offer(HeldLayers held, long durableUsn, ToLongFunction<RunId> heads) {
@@ -47,13 +48,7 @@ public final class LayerExchange {
                   new Offered(layer.name(), layer.file(), layer.bytes(), layer.crc(), layer.head()))
               .filter(layer -> !layer.head.isCoveredBy(heads))
               .toList();
-      countAtLastLayer(1);
-    }
-
-    private void countAtLastLayer(int offers) {
-      if (!held.layers().isEmpty()) {
-        held.layers().getLast().offersEndingHere.addAndGet(offers);
-      }
+      unmark = held.layers().isEmpty() ? () -> {} : held.layers().getLast().markAsEndOfOffer();
     }
 
     /** No change in them lies later in this server's journal. */
@@ -68,7 +63,7 @@ public final class LayerExchange {
     @Override
     public void close() {
       if (closed.compareAndSet(false, true)) {
-        countAtLastLayer(-1);
+        unmark.run();
         held.close();
       }
     }

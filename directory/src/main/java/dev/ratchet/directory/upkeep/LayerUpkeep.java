@@ -168,7 +168,7 @@ final class LayerUpkeep {
 
   private Tiers.Size sizeOf(Layer layer) {
     Tiers.Kind kind =
-        isClaimed(layer) || layer.standsForOldLog() || layer.offersEndingHere.get() > 0
+        isClaimed(layer) || layer.standsForOldLog() || layer.endsAnOffer()
             ? Tiers.Kind.BUSY
             : layer.isFolded()
                 ? Tiers.Kind.FOLDED

@@ -130,6 +130,7 @@ public final class Upkeep implements AutoCloseable {
     }
   }
 
+  /** The new thread picks and claims its run itself, so one that cannot start leaves no claim. */
   private void mergeOldIfDue() {
     largeMerges.forgetEnded();
     LongPredicate large = bytes -> bytes > NEW_BYTES;
