@@ -19,9 +19,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +48,9 @@ public final class Sequencer implements Write.Draft {
 
   private record Finished(Write write, Outcome outcome) {}
 
+  /** A write that is saved, and waits for the owner's word on a race. */
+  private record Doubted(Write write, long usn, Outcome outcome, Doubts.Doubt doubt) {}
+
   private final LocalRun self;
   private final Log log;
   private final Applier applier;
@@ -64,7 +66,7 @@ public final class Sequencer implements Write.Draft {
   private final Deque<Waiting> forClock = new ArrayDeque<>();
   private final PriorityQueue<Waiting> forShowing = new PriorityQueue<>();
   private final Deque<Waiting> forSite = new ArrayDeque<>();
-  private final Map<Finished, Doubts.Doubt> inDoubt = new LinkedHashMap<>();
+  private final List<Doubted> inDoubt = new ArrayList<>();
   private final List<Finished> finished = new ArrayList<>();
   private long submitted;
   private long leaps;
@@ -132,7 +134,7 @@ public final class Sequencer implements Write.Draft {
       saved(forSite.remove(), saved);
     }
     if (!inDoubt.isEmpty()) {
-      inDoubt.entrySet().removeIf(each -> isSettled(each.getKey(), each.getValue()));
+      inDoubt.removeIf(this::isSettled);
     }
     if (pools.reserve() > 0) {
       again.addAll(forIds);
@@ -159,19 +161,23 @@ public final class Sequencer implements Write.Draft {
   }
 
   private void saved(Waiting waiting, Outcome outcome) {
-    Finished done = new Finished(waiting.write, outcome);
     if (site.takeDoubt(waiting.usn) instanceof Doubts.Doubt doubt) {
       waiting.write.enters(RequestStage.OWNER);
-      inDoubt.put(done, doubt);
+      inDoubt.add(new Doubted(waiting.write, waiting.usn, outcome, doubt));
     } else {
-      finished.add(done);
+      finished.add(new Finished(waiting.write, outcome));
     }
   }
 
-  private boolean isSettled(Finished saved, Doubts.Doubt doubt) {
-    return switch (doubt.fate()) {
+  /** One that was saved alone may have reached another site while it waited. */
+  private boolean isSettled(Doubted saved) {
+    return switch (saved.doubt.fate()) {
       case OPEN -> false;
-      case CLEAR -> finished.add(saved);
+      case CLEAR ->
+          finished.add(
+              new Finished(
+                  saved.write,
+                  Objects.requireNonNullElse(offSite.outcomeOf(saved.usn), saved.outcome)));
       case PASSED -> finished.add(new Finished(saved.write, Outcome.UNKNOWN));
     };
   }
@@ -308,7 +314,7 @@ public final class Sequencer implements Write.Draft {
       queue.forEach(waiting -> waiting.write.finish(Outcome.UNKNOWN));
       queue.clear();
     }
-    finished.addAll(inDoubt.keySet());
+    inDoubt.forEach(doubted -> doubted.write.finish(Outcome.UNKNOWN));
     inDoubt.clear();
     finished.forEach(done -> done.write.finish(Outcome.UNKNOWN));
     finished.clear();

@@ -132,8 +132,8 @@ public final class Envelope implements Observer {
   /**
    * Whether the dead leave a bare majority of such a set, which needs a voter of another site that
    * could not fetch back its votes. Nothing then shows that this voter has not forgotten a rescue.
-   * Two majorities of an even set share two voters, so one is enough there. This is the stated limit
-   * of half a site that says busy.
+   * Two majorities of an even set share two voters, so one is enough there. This is the stated
+   * limit of half a site that says busy.
    */
   public boolean lacksSureVoters(List<Machine> living, String site) {
     return setsInForce(living)

@@ -175,8 +175,8 @@ final class Recovery {
   }
 
   /**
-   * A stated limit: a damaged disk and a suspect witness wait for each other, since neither can tell
-   * whether that witness ever had the damaged end.
+   * A stated limit: a damaged disk and a suspect witness wait for each other, since neither can
+   * tell whether that witness ever had the damaged end.
    */
   private boolean waitsForASuspect(Machine damaged) {
     return damaged.replica() instanceof Replica core

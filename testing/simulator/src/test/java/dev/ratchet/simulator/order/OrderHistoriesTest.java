@@ -165,6 +165,29 @@ class OrderHistoriesTest {
   }
 
   @Test
+  void aWriteThatCrossesWhileItWaitsForTheOwnerDoesNotSayThatItIsSavedAlone() {
+    List<Machine> site = cluster.site(far.site());
+    for (Machine outside : cluster.living().stream().filter(it -> !site.contains(it)).toList()) {
+      site.forEach(inside -> cluster.world.wires.cut(inside, outside));
+    }
+    Request plain = send(create(Kind.PLAIN, CELL, far));
+    cluster.run(50 * MILLISECOND);
+    send(create(Kind.INCREMENT, CELL, owner));
+    cluster.run(SECOND);
+    cluster.isolate(site);
+    cluster.run(3 * SECOND);
+    owner.pause();
+    assertThat(cluster.runUntil(() -> far.replica().siteStatus().cutOff(), 5 * SECOND)).isTrue();
+    cluster.heal();
+    assertThat(cluster.runUntil(() -> !far.replica().siteStatus().cutOff(), 5 * SECOND)).isTrue();
+    assertThat(plain.endedAt).as("%s", plain).isGreaterThan(cluster.now());
+
+    owner.resume();
+
+    assertThat(await(plain).result).isEqualTo(Result.SAVED);
+  }
+
+  @Test
   void theNoticeOfAnOwnerThatHasDiedIsClosed() {
     send(create(Kind.INCREMENT, CELL, owner));
     cluster.runUntil(() -> !far.replica().ledger().notices().all().isEmpty(), SECOND);
