@@ -56,7 +56,7 @@ When a plain password beats a stepped one at a heal, the password's version fall
 - **Handing over needs no code of its own.** A server that shows the notice shows all that it had journaled before. So each server in the wave only waits for that.
 - **A site that is heard but slow must not count as missed.** The owner would then go on without its saved writes. After 1.5 s the wave answers without the notice, and the write steps.
 - **An open notice must not depose an owner.** We first treated it like an open intent, and a write that would have outlasted a 7 s cut became unknown. Nothing waits long for a notice, so it is cleared up after 90 s.
-- **Reads wait for a doubt for at most 5 s.** The plan had them get busy until an owner is in reach, which can be a whole WAN outage with no sign-ins for that account. At first they also waited if they rested on any later change, [which held up other entries](bugs/doubt-makes-unrelated-reads-busy.md). A read that is being worked out just as a passed write is settled can still show it.
+- **Reads wait for a doubt for at most 5 s.** The plan had them get busy until an owner is in reach, which can be a whole WAN outage with no sign-ins for that account. At first they also waited if they rested on any later change, [which held up other entries](bugs/doubt-makes-unrelated-reads-busy.md). A read that was being worked out just as a passed write was settled [could still show it](bugs/read-control-shows-a-write-in-doubt.md).
 
 ## Late writes
 

@@ -12,6 +12,14 @@ The value stayed in those runs. Had the owner passed the write, a client would h
 
 If the earlier write is passed, the answer is timeLimitExceeded (3), without the entries. Busy (51) would say that nothing was written.
 
-**What is left.** The entries are taken when the write is made. If the earlier write is passed before the later one is saved, no doubt is open any more, and the control still shows it. That is from the code. A search has [the same gap](../one-order-of-writes.md#notices), for a shorter time. To close both, `Doubts` would have to remember passed writes until every answer from before has asked.
+**A second gap.** The entries are taken when the write is made. If the earlier write was passed before the later one was saved, no doubt was open any more, and the control still showed it. A search, a compare and a bind had the same gap, for as long as they took. It was read from the code, and then forced in tests.
 
-**Test.** `HeldRepliesTest.aLaterWritesReadControlWaitsForTheWriteInDoubt`.
+Now each request notes a `ReadStart` before it reads. Before its answer leaves, it asks whether a write that it rests on has been passed since.
+
+| Way to remember passed writes | Verdict |
+|---|---|
+| Only the last one's USN | Not built. Every request that was open at that moment would get busy, whatever it had read. |
+| A list, for some seconds or up to some length | Not built. A slow request outlives either. |
+| **Each moment links to the next** (`PassedWrites`) | Chosen. A request holds its own moment, and the garbage collector drops what no request needs. With no race, it costs one small object and three reads of memory. |
+
+**Tests.** In `HeldRepliesTest`, `aLaterWritesReadControlWaitsForTheWriteInDoubt` and the two after it. `OrderHistoriesTest.aReadThatBeganBeforeAWriteWasPassedLearnsOfItHoweverLateItAsks` has the real race.

@@ -41,8 +41,10 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
   Object read(Read read) throws IOException {
     replicas.awaitCurrent();
     return readAsItStands(directory -> {
+      ReplicaHandle run = server.handle().orElseThrow(HttpRefusal::notServing);
+      Dependence all = directory.dependence(run.startRead());
       Object answer = read.from(directory);
-      requireCommon(server.handle().orElseThrow(HttpRefusal::notServing), directory);
+      requireCommon(run, all);
       return answer;
     });
   }
@@ -69,15 +71,16 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
         request.path() + (sessions.holdsSecret(request) ? ", with the cluster secret" : ""));
   }
 
-  private static void requireCommon(ReplicaHandle run, Directory directory) {
-    Dependence all = directory.dependence(run.commonUsn());
+  private static void requireCommon(ReplicaHandle run, Dependence all) {
     all.onEverything();
-    if (all.usn() > run.commonUsn()) {
+    boolean shown = all.usn() <= run.commonUsn();
+    if (!shown) {
       CompletableFuture<Boolean> common = new CompletableFuture<>();
       run.awaitCommon(all.usn(), common::complete);
-      if (!Replicas.await(common)) {
-        throw new HttpRefusal(504, "the rest of this site does not show the result yet");
-      }
+      shown = Replicas.await(common);
+    }
+    if (!shown || all.restsOnPassedWrite()) {
+      throw new HttpRefusal(504, "the rest of this site does not show the result yet");
     }
   }
 

@@ -18,6 +18,7 @@ import dev.ratchet.directory.upkeep.CacheWarmer;
 import dev.ratchet.directory.upkeep.Prefetch;
 import dev.ratchet.directory.upkeep.Upkeep;
 import dev.ratchet.model.Change;
+import dev.ratchet.model.ReadStart;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -202,9 +203,9 @@ public final class Directory implements AutoCloseable {
     return published.seenUsn();
   }
 
-  /** Begins to track a read. Changes up to {@code commonUsn} are of no interest. */
-  public Dependence dependence(long commonUsn) {
-    return new Dependence(published, commonUsn);
+  /** Begins to track a read. */
+  public Dependence dependence(ReadStart start) {
+    return new Dependence(published, start);
   }
 
   public void flush() {

@@ -104,6 +104,63 @@ class HeldRepliesTest extends OneClinic {
     assertThat(describe(user(27), read).getResponseControls()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItShowOneThatIsPassedBeforeItsOwnWriteIsSaved(boolean before) throws Exception {
+    Control read =
+        before ? new PreReadRequestControl("title") : new PostReadRequestControl("title");
+    passAtNextWrite(user(29), 1);
+    assertThatExceptionOfType(LDAPException.class)
+        .isThrownBy(() -> describe(user(29), read))
+        .satisfies(unsure -> {
+          assertThat(unsure.getResultCode()).isEqualTo(ResultCode.TIME_LIMIT_EXCEEDED);
+          assertThat(unsure.getResponseControls()).isEmpty();
+        });
+    assertThat(describe(user(29), read).getResponseControls()).as("the next write").hasSize(1);
+
+    passAtNextWrite(user(29), 1);
+    assertThat(describe(user(30), read).getResponseControls()).as("another entry").hasSize(1);
+
+    passAtNextWrite(user(29), -1);
+    assertThat(describe(user(29), read).getResponseControls()).as("overwritten first").hasSize(1);
+  }
+
+  /** The write in doubt stops showing so many changes after the next one. */
+  private void passAtNextWrite(String dn, int distance) throws LDAPException {
+    stopTheSite();
+    doubt(dn, new Modification(ModificationType.REPLACE, "title", "passed"));
+    var usual = clinic.replica.journaled;
+    clinic.replica.journaled =
+        usual.andThen((usn, _) -> {
+          clinic.replica.journaled = usual;
+          clinic.replica.pass(usn - 1, usn + distance);
+        });
+  }
+
+  @Test
+  void noReadShowsAWriteThatIsPassedBeforeTheReadBeginsToWait() throws Exception {
+    assertThat(waitsIfPassedMeanwhile(search("(uid=u31)"))).isTrue();
+    assertThat(waitsIfPassedMeanwhile(search("(description=nobody's)"))).as("a scan").isTrue();
+    assertThat(waitsIfPassedMeanwhile(it -> it.compare(user(31), "title", "passed"))).isTrue();
+    assertThat(waitsIfPassedMeanwhile(it -> it.bind(user(31), "secret-31"))).isTrue();
+    assertThat(waitsIfPassedMeanwhile(search("(uid=u32)"))).isFalse();
+    assertThat(waitsIfPassedMeanwhile(it -> it.bind(user(32), "secret-32"))).isFalse();
+    assertThat(waits(search("(uid=u31)"))).as("a read that begins afterwards").isFalse();
+  }
+
+  private boolean waitsIfPassedMeanwhile(Request request) throws LDAPException {
+    resumeTheSite();
+    try (LDAPConnection connection = clinic.admin()) {
+      stopTheSite();
+      doubt(user(31), new Modification(ModificationType.REPLACE, "title", "passed"));
+      long usn = clinic.replica.doubtedUsn;
+      clinic.replica.commonIsAsked = () -> clinic.replica.pass(usn, usn + 1);
+      return waits(connection, request);
+    } finally {
+      clinic.replica.commonIsAsked = () -> {};
+    }
+  }
+
   private static LDAPResult describe(String dn, Control... controls) throws LDAPException {
     Modification edit = new Modification(ModificationType.REPLACE, "description", "later");
     return admin.modify(new ModifyRequest(dn, edit, controls));

@@ -3,6 +3,8 @@ package dev.ratchet.ldap;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Format;
+import dev.ratchet.model.PassedWrites;
+import dev.ratchet.model.ReadStart;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
@@ -55,6 +57,7 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
   volatile boolean holdsWaiters;
   volatile boolean holdsCommon;
 
+  volatile Runnable commonIsAsked = () -> {};
   volatile boolean deposed;
   volatile BiConsumer<Long, Change> journaled = (_, _) -> {};
 
@@ -62,6 +65,7 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
   private final Directory directory;
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
   private final Map<Write, Change> unshown = new LinkedHashMap<>();
+  private volatile PassedWrites passed = new PassedWrites();
   private int together = 1;
   private long nextId = 100_000_000;
 
@@ -178,7 +182,19 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
 
   @Override
   public long commonUsn() {
+    commonIsAsked.run();
     return commonUsn;
+  }
+
+  @Override
+  public ReadStart startRead() {
+    return new ReadStart(passed, commonUsn);
+  }
+
+  /** A conditional write has passed the change, and all is common again. */
+  synchronized void pass(long usn, long untilUsn) {
+    passed = passed.add(usn, untilUsn);
+    commonUsn = Long.MAX_VALUE;
   }
 
   @Override

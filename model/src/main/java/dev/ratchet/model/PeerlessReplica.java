@@ -27,6 +27,11 @@ public abstract class PeerlessReplica implements ReplicaHandle {
   }
 
   @Override
+  public ReadStart startRead() {
+    return new ReadStart(new PassedWrites(), commonUsn());
+  }
+
+  @Override
   public void awaitCommon(long usn, SessionWaiter waiter) {
     waiter.finish(true);
   }

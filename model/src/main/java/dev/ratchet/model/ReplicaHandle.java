@@ -70,6 +70,9 @@ public interface ReplicaHandle {
   /** Every server of this site that may answer shows this server's journal up to here. */
   long commonUsn();
 
+  /** A write is among the passed ones before {@link #commonUsn} goes beyond it. */
+  ReadStart startRead();
+
   /** Waits until {@link #commonUsn} has reached a USN, which can take as long as a write may. */
   void awaitCommon(long usn, SessionWaiter waiter);
 

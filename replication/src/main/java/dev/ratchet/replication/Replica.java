@@ -1,6 +1,7 @@
 package dev.ratchet.replication;
 
 import dev.ratchet.model.MalformedException;
+import dev.ratchet.model.ReadStart;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.model.SessionWaiter;
@@ -572,6 +573,11 @@ public final class Replica {
   /** An answer that depends on no later change needs no {@link #awaitCommon}. On any thread. */
   public long commonUsn() {
     return site.commonUsn();
+  }
+
+  /** On any thread. */
+  public ReadStart startRead() {
+    return site.startRead();
   }
 
   /** Whether it answers on an operator's word, and not on its site's. On any thread. */

@@ -1,5 +1,6 @@
 package dev.ratchet.server;
 
+import dev.ratchet.model.ReadStart;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.model.SessionWaiter;
@@ -141,6 +142,11 @@ final class Handle implements ReplicaHandle {
   @Override
   public long commonUsn() {
     return replica.commonUsn();
+  }
+
+  @Override
+  public ReadStart startRead() {
+    return replica.startRead();
   }
 
   @Override

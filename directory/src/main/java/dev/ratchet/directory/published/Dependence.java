@@ -1,5 +1,6 @@
 package dev.ratchet.directory.published;
 
+import dev.ratchet.model.ReadStart;
 import dev.ratchet.store.Ids;
 import dev.ratchet.store.RowWatch;
 import java.util.function.LongPredicate;
@@ -19,6 +20,7 @@ public final class Dependence implements RowWatch {
   private static final int MOST_CHANGED = 64;
 
   private final StoreHistory history;
+  private final ReadStart start;
   private long usn;
 
   /** It may depend on any change up to here, and on a later one only through {@link #changed}. */
@@ -28,11 +30,12 @@ public final class Dependence implements RowWatch {
   private boolean ofGroups;
   private boolean ignoresOtherMembers;
 
-  /** Changes up to {@code commonUsn} are of no interest. */
-  public Dependence(PublishedState published, long commonUsn) {
+  /** The changes that were common at the start are of no interest. */
+  public Dependence(PublishedState published, ReadStart start) {
     history = published.history();
-    usn = commonUsn;
-    floorUsn = commonUsn;
+    this.start = start;
+    usn = start.commonUsn();
+    floorUsn = usn;
   }
 
   public <T extends @Nullable Object, X extends Throwable> T watch(
@@ -117,5 +120,24 @@ public final class Dependence implements RowWatch {
     long anyUsn = Math.max(floorUsn, history.sweepingUsn());
     long[] ids = changed == null ? new long[0] : changed.sorted();
     return change -> change <= anyUsn || history.mayHaveWritten(change, ids);
+  }
+
+  /**
+   * Whether the read may show a write that has turned out never to count. To be asked once the read
+   * waits for nothing more.
+   */
+  public boolean restsOnPassedWrite() {
+    return restsOnPassedWrite(start.commonUsn(), usn());
+  }
+
+  /** The same for a read of the entries as they were between two USNs. */
+  public boolean restsOnPassedWrite(long fromUsn, long toUsn) {
+    // Safety rule: reads-wait-for-doubts.
+    return !start.passedSince().isEmpty()
+        && start
+            .passedSince()
+            .anyShownAt(
+                fromUsn,
+                change -> change > start.commonUsn() && change <= toUsn && changes().test(change));
   }
 }

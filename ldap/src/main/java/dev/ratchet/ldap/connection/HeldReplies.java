@@ -89,22 +89,21 @@ final class HeldReplies {
       // The account that it acts for, and that one's groups, were read unwatched.
       dependence.onEverything();
     }
-    long usn = dependence.usn();
-    if (usn <= run.replica.commonUsn() || !waitsForSite(reply)) {
+    if (!waitsForSite(reply) || run.mayShow(dependence)) {
       answerInTurn(request, reply, mark);
       return;
     }
     request.timeline.enter(RequestStage.SITE_ROUND);
     Held waiting = hold(mark, common -> session.answer(request, common ? reply : refuse(request)));
     run.replica.awaitCommon(
-        usn,
+        dependence.usn(),
         SessionWaiter.restingOn(
             dependence.changes(),
             common ->
                 session.resume(
                     request,
                     () -> {
-                      waiting.common = common;
+                      waiting.common = common && !dependence.restsOnPassedWrite();
                       release();
                     })));
   }
@@ -154,7 +153,7 @@ final class HeldReplies {
 
   /** For a bind, whose work has passed through several threads. It depends on its account. */
   void answerBind(LdapRequest request, LdapReply reply, @Nullable BindName name) {
-    Dependence dependence = run.dependence();
+    Dependence dependence = run.dependence(request);
     if (name == null && reply.code.equals(ResultCode.INVALID_CREDENTIALS)) {
       // A certificate or a ticket may stand for any account.
       dependence.onEverything();
@@ -172,7 +171,7 @@ final class HeldReplies {
     if (reply.code.equals(ResultCode.SUCCESS)) {
       answerInTurn(request, reply);
     } else {
-      Dependence dependence = run.dependence();
+      Dependence dependence = run.dependence(request);
       dependence.onEverything();
       answer(request, reply, dependence);
     }

@@ -77,13 +77,13 @@ final class LongSearches {
       end(search, ResultCode.ADMIN_LIMIT_EXCEEDED, "a connection can keep " + MAX_FEEDS + " feeds");
     } else if (search.waitsForDisk()) {
       startSlice(search);
-    } else if (mark != out.nextMark() && !isCommon(everything())) {
+    } else if (mark != out.nextMark() && !run.mayShow(everything(search))) {
       byte[] first = out.take(mark);
       BerWriter entries = new BerWriter(first.length);
       int start = entries.nextMark();
       entries.raw(first, 0, first.length);
       slicing = search;
-      awaitSite(search, entries, start, null, everything());
+      awaitSite(search, entries, start, null, everything(search));
     } else {
       session.replies.sendInTurn(mark);
       waiting.addFirst(search);
@@ -134,7 +134,8 @@ final class LongSearches {
       long now = System.nanoTime();
       search.request.timeline.enter(
           search.waitsForDisk() ? RequestStage.DISK : RequestStage.WORK, now);
-      Dependence dependence = run.dependence();
+      search.request.readStart = run.replica.startRead();
+      Dependence dependence = run.dependence(search.request);
       boolean watchesItself = search.waitsForDisk() || search.metLargeRecord();
       LdapReply reply =
           search.waitsForDisk() && session.isShed(search.request, queuedAt, now)
@@ -147,7 +148,7 @@ final class LongSearches {
       // A result takes its last entries along as it waits.
       if (entries.size() == 0
           || (reply != null && HeldReplies.waitsForSite(reply))
-          || isCommon(dependence)) {
+          || run.mayShow(dependence)) {
         session.resume(search.request, () -> sliceDone(search, entries, mark, reply));
       } else {
         awaitSite(search, entries, mark, reply, dependence);
@@ -173,21 +174,18 @@ final class LongSearches {
                 session.resume(
                     search.request,
                     () -> {
-                      if (!common) {
+                      boolean counts = common && !dependence.restsOnPassedWrite();
+                      if (!counts) {
                         entries.remove(mark);
                       }
-                      sliceDone(search, entries, mark, common ? reply : HeldReplies.notShown());
+                      sliceDone(search, entries, mark, counts ? reply : HeldReplies.notShown());
                     })));
   }
 
-  private Dependence everything() {
-    Dependence all = run.dependence();
+  private Dependence everything(Search search) {
+    Dependence all = run.dependence(search.request);
     all.onEverything();
     return all;
-  }
-
-  private boolean isCommon(Dependence dependence) {
-    return dependence.usn() <= run.replica.commonUsn();
   }
 
   private void sliceDone(Search search, BerWriter entries, int mark, @Nullable LdapReply reply) {

@@ -297,6 +297,7 @@ final class RequestScheduler implements ClientSession {
 
   void start(LdapRequest request) {
     request.timeline.enter(RequestStage.WORK, connection.loop.clockNanos);
+    request.readStart = run.replica.startRead();
     if (request.operation == RequestKind.BIND) {
       become(Caller.ANONYMOUS);
     }
@@ -318,7 +319,7 @@ final class RequestScheduler implements ClientSession {
     } catch (LDAPException refusal) {
       if (refusal.getResultCode().equals(ResultCode.AUTHORIZATION_DENIED)) {
         // Unlike the other early refusals, this one rests on entries.
-        replies.answer(request, LdapReply.of(refusal), run.dependence());
+        replies.answer(request, LdapReply.of(refusal), run.dependence(request));
       } else {
         answer(request, LdapReply.of(refusal));
       }
@@ -326,7 +327,7 @@ final class RequestScheduler implements ClientSession {
   }
 
   private void compare(LdapRequest request) {
-    Dependence dependence = run.dependence();
+    Dependence dependence = run.dependence(request);
     Supplier<LdapReply> comparison = () -> dependence.watch(() -> Compare.reply(this, request));
     workAlone(
         request,

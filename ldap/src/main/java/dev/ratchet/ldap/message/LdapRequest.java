@@ -7,6 +7,7 @@ import dev.ratchet.ldap.capacity.Timeline;
 import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.model.ReadStart;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -46,6 +47,9 @@ public final class LdapRequest {
 
   /** Set once the session token that the request carries is known to be shown here. */
   public boolean covered;
+
+  /** From before its work began, or before the present slice of a long search. */
+  public @Nullable ReadStart readStart;
 
   /** Set if the client calls back an update that has started. */
   public volatile boolean abandoned;

@@ -146,7 +146,7 @@ public final class Search {
     beginning = null;
     int start = out.nextMark();
     try {
-      Dependence dependence = run.dependence();
+      Dependence dependence = run.dependence(request);
       LdapReply reply =
           run.diskWatch.read(limit, () -> dependence.watch(() -> advance(out, true, 0)));
       watched = reply == null ? null : dependence;
@@ -293,7 +293,7 @@ public final class Search {
     if (watched != null) {
       return watched;
     }
-    Dependence all = run.dependence();
+    Dependence all = run.dependence(request);
     all.onEverything();
     return all;
   }

@@ -21,6 +21,7 @@ import dev.ratchet.ldap.wire.BerException;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
+import dev.ratchet.model.ReadStart;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.schema.Filter;
@@ -52,6 +53,7 @@ public final class Update {
   private final LdapRequest request;
   private final @Nullable Selection preRead;
   private final @Nullable Selection postRead;
+  private final ReadStart readStart;
 
   Update(ServingRun run, Caller caller, LdapRequest request) throws LDAPException {
     this.run = run;
@@ -59,6 +61,7 @@ public final class Update {
     this.request = request;
     this.preRead = selection(RequestControl.PRE_READ);
     this.postRead = selection(RequestControl.POST_READ);
+    this.readStart = run.replica.startRead();
   }
 
   public static void start(ClientSession session, LdapRequest request) throws LDAPException {
@@ -162,7 +165,7 @@ public final class Update {
           .thenApply(reply -> () -> reply);
     } else if (routed instanceof Routed.Here(WriteResult result)
         && (result.preRead() != null ? result.preRead() : result.postRead()) instanceof Entry shown
-        && result.usn() > run.replica.commonUsn()) {
+        && (result.usn() > run.replica.commonUsn() || !readStart.passedSince().isEmpty())) {
       return completedFuture(result)
           .thenComposeAsync(_ -> replyAfterDoubts(result, shown), run.pool)
           .thenApply(reply -> () -> reply);
@@ -173,18 +176,19 @@ public final class Update {
             : LdapReply.of(routed.reply()));
   }
 
-  /** The write is saved, but its read controls may show an earlier one that is still in doubt. */
+  /** The write is saved, but its read controls may show an earlier one that has been in doubt. */
   private CompletableFuture<LdapReply> replyAfterDoubts(WriteResult result, Entry shown) {
     // Safety rule: reads-wait-for-doubts.
-    Dependence dependence = run.dependence();
+    Dependence dependence = run.directory.dependence(readStart);
     dependence.read(shown.id());
     LdapReply reply = dependence.watch(() -> replyWithEntries(result));
     CompletableFuture<Boolean> counts = new CompletableFuture<>();
-    run.replica.awaitCommon(
-        Math.min(dependence.usn(), result.usn()),
-        SessionWaiter.restingOn(dependence.changes(), counts::complete));
-    return counts.thenApply(
-        yes -> yes ? reply : LdapReply.unsure("an earlier write of this entry is in doubt"));
+    long usn = Math.min(dependence.usn(), result.usn());
+    run.replica.awaitCommon(usn, SessionWaiter.restingOn(dependence.changes(), counts::complete));
+    return counts.thenApply(yes ->
+        yes && !dependence.restsOnPassedWrite(result.usn(), usn)
+            ? reply
+            : LdapReply.unsure("an earlier write of this entry is in doubt"));
   }
 
   private CompletableFuture<Supplier<LdapReply>> answer(WriteResult refusal) {

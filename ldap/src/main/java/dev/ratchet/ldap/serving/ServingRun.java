@@ -25,6 +25,7 @@ import dev.ratchet.write.Pauses;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -100,9 +101,14 @@ public final class ServingRun {
     return !stopped;
   }
 
-  /** Begins to track which changes a read depends on that the whole site may not show yet. */
-  public Dependence dependence() {
-    return directory.dependence(replica.commonUsn());
+  /** Whether a finished read may be answered at once. */
+  public boolean mayShow(Dependence dependence) {
+    return dependence.usn() <= replica.commonUsn() && !dependence.restsOnPassedWrite();
+  }
+
+  /** Begins to track which changes a request depends on that the whole site may not show yet. */
+  public Dependence dependence(LdapRequest request) {
+    return directory.dependence(Objects.requireNonNull(request.readStart));
   }
 
   /** The sender, or the account that the request's proxied authorization control names. */

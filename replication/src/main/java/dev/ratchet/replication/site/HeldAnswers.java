@@ -1,5 +1,7 @@
 package dev.ratchet.replication.site;
 
+import dev.ratchet.model.PassedWrites;
+import dev.ratchet.model.ReadStart;
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.replication.identity.LocalRun;
 import java.util.Comparator;
@@ -21,6 +23,7 @@ final class HeldAnswers {
       new PriorityQueue<>(Comparator.comparingLong(Held::usn).thenComparingLong(Held::order));
   private long count;
   private volatile long commonUsn = -1;
+  private volatile PassedWrites passed = new PassedWrites();
 
   HeldAnswers(LocalRun self) {
     this.self = self;
@@ -29,6 +32,11 @@ final class HeldAnswers {
   /** Safe on any thread. */
   long commonUsn() {
     return commonUsn;
+  }
+
+  /** Safe on any thread. */
+  ReadStart startRead() {
+    return new ReadStart(passed, commonUsn);
   }
 
   /** What the next answer waits for, or -1. */
@@ -55,8 +63,13 @@ final class HeldAnswers {
     finish(true, it -> it.usn <= usn && doubtedUsns.stream().noneMatch(it::restsOn));
   }
 
-  /** Fails those that rest on a change, and on none from the second USN on. */
+  /**
+   * Fails those that rest on a change, and on none from the second USN on. The answers that are
+   * still being worked out learn of it through their {@link ReadStart}.
+   */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes.
   void refuse(long changeUsn, long untilUsn) {
+    passed = passed.add(changeUsn, untilUsn);
     finish(false, it -> it.usn < untilUsn && it.restsOn(changeUsn));
   }
 

@@ -1,5 +1,6 @@
 package dev.ratchet.replication.site;
 
+import dev.ratchet.model.ReadStart;
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.Pacing;
@@ -152,6 +153,11 @@ public final class Site implements Pacing {
   /** An answer may depend on the journal up to here. Safe on any thread. */
   public long commonUsn() {
     return doubts.answers.commonUsn();
+  }
+
+  /** Safe on any thread. */
+  public ReadStart startRead() {
+    return doubts.answers.startRead();
   }
 
   /** Calls back once {@link #commonUsn} has reached a USN, or with false if that takes too long. */

@@ -5,6 +5,7 @@ import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.model.Cell;
+import dev.ratchet.model.ReadStart;
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.replication.port.Tuning;
 import dev.ratchet.simulator.cluster.Cluster;
@@ -95,6 +96,22 @@ class OrderHistoriesTest {
 
     assertThat(judge(false)).isEqualTo(increment.number);
     assertThat(plain.result).isEqualTo(Result.UNKNOWN);
+  }
+
+  @Test
+  void aReadThatBeganBeforeAWriteWasPassedLearnsOfItHoweverLateItAsks() {
+    Request plain = stranded();
+    ReadStart before = far.replica().startRead();
+    Request increment = send(create(Kind.INCREMENT, CELL, owner));
+    cluster.runUntil(() -> increment.stampedAt <= cluster.now(), 10 * SECOND);
+    cluster.heal();
+    cluster.run(2 * SECOND);
+
+    assertThat(judge(false)).isEqualTo(increment.number);
+    assertThat(plain.result).isEqualTo(Result.UNKNOWN);
+    assertThat(before.passedSince().anyShownAt(before.commonUsn(), usn -> usn > before.commonUsn()))
+        .isTrue();
+    assertThat(far.replica().startRead().passedSince().isEmpty()).isTrue();
   }
 
   @Test
