@@ -16,6 +16,6 @@ The rule is off if each name has had a definition of its own, since those were t
 
 **Three faults of the first version.** The directory's model found a lost delete after a new first name and a new rule. The rule was a false lead: the attribute had had both names from the start, in the other order. So no removed definition lacked one, and that was taken for doubt. It means that they were always one attribute. A test for the false lead then found a second fault. A delete under the other name was compared by today's rule, so it missed a value that was equal for its own server, or hid one that was not. `Spellings` now judges it, as under one name. Last, two sites can each define the attribute during a cut, with different first names. The definition that loses is never removed, so the stored ones now count too (the history `two-first-definitions-lose-a-delete`).
 
-**What stays.** The ended value is still stored. It shows again if the schema forgets its removed definitions, which takes 256 KiB of them, if the attribute forgets its removals under the other name, or if each name becomes an attribute of its own. `anEndedValueReturnsOnceEachNameHasBeenAnAttributeOfItsOwn` expects the last.
+**What stayed.** The ended value is still stored, and [could show again](deleted-value-returns-after-a-new-first-name.md).
 
 **Tests.** `OtherNamesTest.aServerThatLacksTheNewNameEndsEarlierValuesUnderIt`, and the five after it.

@@ -1,5 +1,6 @@
 package dev.ratchet.schema;
 
+import java.util.function.BinaryOperator;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.schema.AttributeTypeDefinition;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ public final class FormerTypes {
   private static final String RULE_NOTE = "ratchet-rule ";
   private static final Pattern NOTED = Pattern.compile(RULE_NOTE + "(\\S+) (\\w+) (\\d{1,18})");
 
-  private record Former(AttributeTypeDefinition definition, long untilMillis) {}
+  private record Former(String text, AttributeTypeDefinition definition, long untilMillis) {}
 
   private final Map<String, Long> addedMillis;
   private final long forgottenMillis;
@@ -94,7 +95,7 @@ public final class FormerTypes {
     }
     try {
       var definition = new AttributeTypeDefinition(text);
-      Former former = new Former(definition, Definitions.isStandIn(text) ? 0 : untilMillis);
+      Former former = new Former(text, definition, Definitions.isStandIn(text) ? 0 : untilMillis);
       for (String name : namesAndOid(definition).toList()) {
         byName.computeIfAbsent(StringPrep.key(name), _ -> new ArrayList<>(1)).add(former);
       }
@@ -121,9 +122,21 @@ public final class FormerTypes {
   long addedAsName(String one, String other) {
     OptionalLong alone = lastWithout(one, other);
     OptionalLong otherAlone = lastWithout(other, one);
-    return forgottenMillis > 0 || (alone.isPresent() && otherAlone.isPresent())
+    return alone.isPresent() && otherAlone.isPresent()
         ? Long.MAX_VALUE
         : alone.orElse(otherAlone.orElse(0));
+  }
+
+  /** For each list of names that had this one, the text of the last definition with that list. */
+  Stream<String> lastOfEachNaming(String name) {
+    Map<List<String>, Former> last = new HashMap<>();
+    for (Former former : under(name)) {
+      last.merge(
+          List.of(former.definition.getNames()),
+          former,
+          BinaryOperator.maxBy(Comparator.comparingLong(Former::untilMillis)));
+    }
+    return last.values().stream().map(Former::text);
   }
 
   /** When the last definition ended that had the name, and lacked the other. */

@@ -2,6 +2,8 @@ package dev.ratchet.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import com.unboundid.ldap.sdk.LDAPException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -201,6 +203,15 @@ public final class Schema {
    */
   public long addedAsName(String one, String other) {
     return formerTypes.addedAsName(one, other);
+  }
+
+  /** The removed definitions on which {@link #hadOtherFirstName} and {@link #addedAsName} rest. */
+  public Set<String> definitionsThatDateNames() {
+    return types().stream()
+        .filter(type -> type.id() < 0 && type.names().size() > 1)
+        .flatMap(type -> type.names().stream())
+        .flatMap(formerTypes::lastOfEachNaming)
+        .collect(Collectors.toSet());
   }
 
   /** For a name or OID that has lost its definition, the types that now have a part of that. */

@@ -1,5 +1,8 @@
 package dev.ratchet.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Set;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.RulePeriod;
 import dev.ratchet.schema.Schema;
@@ -57,7 +60,7 @@ public final class RemovedValues {
         boolean waits = set.elements().stream().anyMatch(Spellings::isWaitingRemoval);
         condense(
             set,
-            schema.attr(set.name()).type(),
+            schema,
             waits ? settled.applyAsLong(set) : Long.MAX_VALUE,
             bytes > MAX_UNSETTLED_BYTES,
             edits);
@@ -74,7 +77,12 @@ public final class RemovedValues {
 
   /** Removed definitions tell what their names meant, and since when a rule has held. */
   private static boolean isHistory(StampedValues set, long bytes) {
-    return bytes <= MAX_UNSETTLED_BYTES && set.name().equals(Types.ATTRIBUTE_TYPES.name());
+    return bytes <= MAX_UNSETTLED_BYTES && isDefinitions(set);
+  }
+
+  /** Some of their removals are needed for good, so they are never forgotten. */
+  public static boolean isDefinitions(StampedValues set) {
+    return set.name().equals(Types.ATTRIBUTE_TYPES.name());
   }
 
   private static long spelledOutBytes(EntryState state) {
@@ -90,10 +98,15 @@ public final class RemovedValues {
   }
 
   private static void condense(
-      StampedValues set, AttributeType type, long settled, boolean full, List<Edit> edits) {
+      StampedValues set, Schema schema, long settled, boolean full, List<Edit> edits) {
+    AttributeType type = schema.attr(set.name()).type();
+    Set<String> needed = isDefinitions(set) ? schema.definitionsThatDateNames() : Set.of();
     SortedMap<Long, Long> versions = new TreeMap<>();
     RemovalRules rules = new RemovalRules(set);
     for (Element element : set.elements()) {
+      if (!needed.isEmpty() && needed.contains(new String(element.value(), UTF_8))) {
+        continue;
+      }
       if (Spellings.isWaitingRemoval(element) && element.stamp().placeVersion() > settled) {
         if (!full) {
           continue;
@@ -119,9 +132,13 @@ public final class RemovedValues {
    * Ends the removals before a version, and with them any edit up to it that the set lacks.
    *
    * @param early whether a server that has left may still hold such edits
+   * @param ended the values that have been removed under one of the attribute's names, and are
+   *     still stored under another. Their removals are made again.
    */
   public static List<Edit> forget(
-      StampedValues set, AttributeType type, long version, boolean early) {
+      StampedValues set, AttributeType type, long version, boolean early, List<byte[]> ended) {
+    List<Long> kept = new ArrayList<>(early ? List.of(FORGOTTEN, FORGOTTEN_EARLY) : List.of(FORGOTTEN));
+    ended.forEach(value -> kept.add(set.hash(value)));
     return List.of(
         new Edit.Restate(
             set.name(),
@@ -130,10 +147,7 @@ public final class RemovedValues {
                 .filter(element -> element.stamp().placeVersion() <= version)
                 .map(Element::value)
                 .toList()),
-        new Edit.Condense(
-            set.name(),
-            Removals.of(
-                early ? List.of(FORGOTTEN, FORGOTTEN_EARLY) : List.of(FORGOTTEN), version)));
+        new Edit.Condense(set.name(), Removals.of(kept, version)));
   }
 
   /** The values that must be there again if a rename after that version loses. */

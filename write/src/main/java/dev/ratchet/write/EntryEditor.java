@@ -495,7 +495,7 @@ final class EntryEditor {
           "only attributeTypes and objectClasses can be changed here");
     }
     Schema next = SchemaChange.check(before(types), before(classes), after(types), after(classes));
-    SchemaChange.checkBoundValues(reads, next);
+    SchemaChange.checkStoredValues(reads, next);
     redefined = next;
   }
 

@@ -1,5 +1,7 @@
 package dev.ratchet.write;
 
+import dev.ratchet.directory.entry.RenamedAttribute;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.Stamp;
@@ -73,9 +75,10 @@ final class Forgetting {
   void addTo(List<Edit> edits, Entry entry, Schema schema) {
     for (AttributeState attribute : entry.state().attributes()) {
       if (attribute instanceof StampedValues set && due(entry, set) instanceof Question question) {
+        Attr attr = schema.attr(set.name());
+        List<byte[]> ended = RenamedAttribute.endedValues(attr, entry::state, schema);
         edits.addAll(
-            RemovedValues.forget(
-                set, schema.attr(set.name()).type(), question.version, !question.withDeparted));
+            RemovedValues.forget(set, attr.type(), question.version, !question.withDeparted, ended));
         if (!question.withDeparted) {
           System.getLogger("dev.ratchet.directory")
               .log(
@@ -99,7 +102,7 @@ final class Forgetting {
   }
 
   private @Nullable Question due(Entry entry, StampedValues set) {
-    if (set.condensed().size() <= FROM_REMOVALS) {
+    if (set.condensed().size() <= FROM_REMOVALS || RemovedValues.isDefinitions(set)) {
       return null;
     }
     Question question = question(toAll, true, entry, set);

@@ -2,6 +2,8 @@ package dev.ratchet.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.directory.entry.RenamedAttribute;
+import dev.ratchet.schema.Attr;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -80,35 +82,73 @@ final class SchemaChange {
         || (after.supertype() instanceof AttributeType above && above.id() < 0);
   }
 
+  /** Refuses a change after which stored values would be misread. */
+  static void checkStoredValues(Reads reads, Schema after) throws LDAPException {
+    checkBoundValues(reads, after);
+    checkEndedValues(reads, after);
+  }
+
   /** Values that are bound to entries can be shown only while their attribute holds DNs. */
-  static void checkBoundValues(Reads reads, Schema after) throws LDAPException {
+  private static void checkBoundValues(Reads reads, Schema after) throws Refusal {
     Directory directory = reads.directory();
     for (Index index : directory.published().catalog().ofNames()) {
       AttributeType type = directory.schema().type(index.attribute());
       if (!type.names().stream().map(after::type).allMatch(Catalog::followsNames)) {
         reads.dependOn(ReadKey.customValues(type));
-        requireUnused(directory, type, after);
+        requireNone(
+            directory,
+            state ->
+                state.attributes().stream()
+                    .anyMatch(held ->
+                        directory.schema().attr(held.name()).type().equals(type)
+                            && !Catalog.followsNames(after.attr(held.name()).type())
+                            && !held.values().isEmpty()),
+            "values of %s name other entries".formatted(type),
+            "replace them with none first");
       }
     }
   }
 
+  /** An edit under one name ends values under another only while both are of one attribute. */
+  private static void checkEndedValues(Reads reads, Schema after) throws Refusal {
+    Schema before = reads.directory().schema();
+    for (AttributeType type : before.types()) {
+      if (RenamedAttribute.isPossible(type, before)
+          && type.names().stream().map(name -> after.type(name).key()).distinct().count() > 1) {
+        type.names().forEach(name -> reads.dependOn(ReadKey.customValues(Schema.standard().type(name))));
+        requireNone(
+            reads.directory(),
+            state ->
+                state.attributes().stream()
+                    .map(held -> before.attr(held.name()))
+                    .filter(attr -> attr.type().equals(type) && partsNames(state, attr, before, after))
+                    .anyMatch(attr -> !RenamedAttribute.endedValues(attr, () -> state, before).isEmpty()),
+            "deleted values of %s would come back".formatted(type),
+            "replace the attribute there first");
+      }
+    }
+  }
+
+  /** Whether the names under which the record has the attribute would be several attributes. */
+  private static boolean partsNames(EntryState state, Attr attr, Schema before, Schema after) {
+    return state.attributes().stream()
+            .filter(held -> before.attr(held.name()).equals(attr))
+            .map(held -> after.attr(held.name()).type().key())
+            .distinct()
+            .count()
+        > 1;
+  }
+
   /** A value is hidden while its entry is deleted, and comes back with it. */
-  private static void requireUnused(Directory directory, AttributeType type, Schema after)
-      throws Refusal {
-    Predicate<EntryState> uses =
-        state ->
-            state.attributes().stream()
-                .anyMatch(held ->
-                    directory.schema().attr(held.name()).type().equals(type)
-                        && !Catalog.followsNames(after.attr(held.name()).type())
-                        && !held.values().isEmpty());
+  private static void requireNone(
+      Directory directory, Predicate<EntryState> blocks, String reason, String remedy) throws Refusal {
     Entry base = Objects.requireNonNull(directory.get(EntryId.BASE));
     Cursor cursor =
         directory.search(
-            base, Scope.SUBTREE, Filter.Constant.TRUE, (entry, _) -> uses.test(entry.state()));
+            base, Scope.SUBTREE, Filter.Constant.TRUE, (entry, _) -> blocks.test(entry.state()));
     while (!cursor.done()) {
       if (cursor.next() instanceof Entry user) {
-        throw inUse(type, user.dn() + "; replace them with none first");
+        throw blocked(reason, user.dn() + "; " + remedy);
       }
     }
     RecycleBin bin = new RecycleBin(directory);
@@ -117,18 +157,16 @@ final class SchemaChange {
             item ->
                 bin.isWithinReach(item)
                     && Tombstone.of(directory, item.id()) instanceof Tombstone kept
-                    && uses.test(kept.state()),
+                    && blocks.test(kept.state()),
             1);
     if (!deleted.items().isEmpty()) {
-      throw inUse(
-          type, "the deleted " + deleted.items().getFirst().dn() + ", which can be undeleted");
+      throw blocked(
+          reason, "the deleted " + deleted.items().getFirst().dn() + ", which can be undeleted");
     }
   }
 
-  private static Refusal inUse(AttributeType type, String where) {
-    return Refusal.of(
-        ResultCode.UNWILLING_TO_PERFORM,
-        "values of %s name other entries, as in %s".formatted(type, where));
+  private static Refusal blocked(String reason, String where) {
+    return Refusal.of(ResultCode.UNWILLING_TO_PERFORM, reason + ", as in " + where);
   }
 
   private static List<String> among(List<byte[]> values, List<byte[]> others, boolean inOthers) {

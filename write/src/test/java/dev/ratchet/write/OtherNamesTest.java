@@ -6,8 +6,17 @@ import static dev.ratchet.write.fixture.WritableStore.CAT;
 import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static dev.ratchet.write.fixture.WritableStore.rename;
+import static dev.ratchet.write.Forgetting.FROM_REMOVALS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.state.change.Removals;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Edit;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.LongStream;
+import java.util.List;
 import com.unboundid.ldap.sdk.Filter;
 import dev.ratchet.write.fixture.TwoStores;
 import dev.ratchet.write.request.WriteOptions;
@@ -141,17 +150,94 @@ class OtherNamesTest extends TwoStores {
     assertMerged("tag", "1", "2");
   }
 
-  /** A known issue, so the ended value is expected back. */
-  @Test
-  void anEndedValueReturnsOnceEachNameHasBeenAnAttributeOfItsOwn() {
-    defined(TEXT, "badge: 0");
-    save(east, define("( 'tag' 'badge' )", TEXT), modify(BOB, "add: tag|tag: ended"));
-    save(west, modify(BOB, "replace: badge|badge: 2"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "|attributeTypes: ( 1.3.6.1.4.1.32473.2 NAME 'badge' EQUALITY " + TEXT + " )",
+        ""
+      })
+  void theNamesPartOnlyOnceNoEndedValueWouldReturn(String second) {
+    ended("replace: badge|badge: 2");
+    String parting = define("'tag'", TEXT) + second;
+    assertThat(east.code(parting)).isEqualTo(53);
     assertMerged("tag", "2");
 
-    String badge = "( 1.3.6.1.4.1.32473.2 NAME 'badge' EQUALITY " + TEXT + " )";
-    save(east, define("'tag'", TEXT) + "|attributeTypes: " + badge);
-    assertMerged("tag", "ended");
+    save(east, modify(BOB, "replace: tag|tag: 2"), parting);
+    assertMerged("tag", "2");
+  }
+
+  @Test
+  void anEditOfANameThatTheOtherSiteHasDroppedCountsForThatNameAlone() {
+    defined(TEXT, "badge: 0");
+    save(east, define("( 'tag' 'badge' )", TEXT), modify(BOB, "add: tag|tag: one"));
+    save(west, modify(BOB, "replace: badge|badge: 2"));
+    save(east, define("'tag'", TEXT));
+    assertMerged("tag", "one");
+    assertMerged("badge", "2");
+  }
+
+  @Test
+  void theNamesDoNotPartWhileADeletedEntryHasAnEndedValue() {
+    ended("replace: badge|badge: 2");
+    save(east, "dn: " + BOB + "|changetype: delete");
+    assertThat(east.code(define("'tag'", TEXT))).isEqualTo(53);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "badge, replace: badge|badge: 2",
+    "badge, replace: badge|badge: 2|badge: ENDED|-|delete: badge|badge: ENDED",
+    "badge, add: badge|badge: 2|badge: ENDED|-|delete: badge|badge: ENDED|badge: 0",
+    "tag, replace: badge|badge: 2"
+  })
+  void anEndedValueStaysSoWhenEitherNameForgetsItsRemovals(String forgetting, String edit) {
+    ended(edit);
+    east.core.rollCall.complete(true);
+    for (int turn = 0; turn < 2; turn++) {
+      passOnBoth(1000);
+      List<Long> hashes = LongStream.rangeClosed(100, 100 + FROM_REMOVALS).boxed().toList();
+      originate(new Edit.Condense(forgetting, Removals.of(hashes, east.core.timeMillis())));
+      originate(new Edit.Value(forgetting, "last".getBytes(UTF_8), false));
+      save(east, modify(BOB, "replace: title|title: a"), modify(BOB, "replace: title|title: b"));
+      assertThat(east.entry(BOB).storedBytes()).isLessThan(2000);
+      assertMerged("tag", "2");
+    }
+    save(west, modify(BOB, "add: tag|tag: ended"));
+    assertMerged("tag", "2", "ended");
+  }
+
+  @Test
+  void anEndedValueStaysSoWhenTheSchemaForgetsItsRemovedDefinitions() {
+    ended("replace: badge|badge: 2");
+    east.core.rollCall.complete(true);
+    String other = "attributeTypes: ( 1.3.6.1.4.1.32473.3 NAME 'other' DESC '%s' SUP name )";
+    for (int turn = 0; turn < 6; turn++) {
+      String large = other.formatted(Integer.toString(turn).repeat(60_000));
+      save(east, modify("cn=schema", "add: attributeTypes|" + large));
+      save(east, modify("cn=schema", "delete: attributeTypes|" + large));
+    }
+    assertThat(east.directory.get(EntryId.SCHEMA).storedBytes()).isLessThan(130_000);
+    assertMerged("tag", "2");
+
+    List<Long> hashes = LongStream.rangeClosed(100, 100 + FROM_REMOVALS).boxed().toList();
+    Edit many = new Edit.Condense("attributeTypes", Removals.of(hashes, east.core.timeMillis()));
+    east.core.originate(new Op.Modify(EntryId.SCHEMA, List.of(many)));
+    save(east, modify("cn=schema", "add: attributeTypes|" + other.formatted("a")));
+    save(east, modify("cn=schema", "delete: attributeTypes|" + other.formatted("a")));
+    assertMerged("tag", "2");
+  }
+
+  /** In a cut, one site adds a value under a new first name, and the other ends it. */
+  private void ended(String edit) {
+    defined(TEXT, "badge: 0");
+    save(east, define("( 'tag' 'badge' )", TEXT), modify(BOB, "add: tag|tag: ended"));
+    save(west, modify(BOB, edit));
+    assertMerged("tag", "2");
+  }
+
+  private void originate(Edit edit) {
+    passOnBoth(1000);
+    east.core.originate(new Op.Modify(east.entry(BOB).id(), List.of(edit)));
   }
 
   private static WriteOptions ifTag(String value) {

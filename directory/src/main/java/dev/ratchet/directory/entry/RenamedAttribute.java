@@ -1,5 +1,11 @@
 package dev.ratchet.directory.entry;
 
+import static java.util.stream.Collectors.toSet;
+
+import dev.ratchet.state.change.Name;
+import dev.ratchet.state.EntryState;
+import java.util.function.Supplier;
+import java.util.Set;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
@@ -24,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * or a delete under one name also ends the earlier values under another, which its server may not
  * have known.
  */
-final class RenamedAttribute {
+public final class RenamedAttribute {
   /** What the record holds under one name. The removals go by their bytes. */
   private record Part(
       String name,
@@ -47,34 +53,47 @@ final class RenamedAttribute {
   static void mend(List<Attribute> attributes, Entry entry) {
     for (int at = attributes.size() - 1; at >= 0; at--) {
       Attribute attribute = attributes.get(at);
-      AttributeType type = attribute.attr().type();
-      if (Catalog.hasOwnAliases(type) && entry.schema().hadOtherFirstName(type)) {
+      List<byte[]> ended = endedValues(attribute.attr(), entry::state, entry.schema());
+      if (!ended.isEmpty()) {
+        AttributeType type = attribute.attr().type();
+        Set<ByteBuffer> normal = ended.stream().map(value -> normal(type, value)).collect(toSet());
         List<byte[]> values = attribute.values();
-        if (removeEnded(values, attribute.attr(), entry)) {
-          attributes.remove(at);
-          if (!values.isEmpty()) {
-            attributes.add(at, Attribute.of(attribute.attr(), values));
-          }
+        values.removeIf(value -> normal.contains(normal(type, value)));
+        attributes.remove(at);
+        if (!values.isEmpty()) {
+          attributes.add(at, Attribute.of(attribute.attr(), values));
         }
       }
     }
   }
 
-  private static boolean removeEnded(List<byte[]> values, Attr attr, Entry entry) {
-    RenamedAttribute stored = new RenamedAttribute(attr.type(), entry.schema());
-    List<AttributeState> held =
-        entry.state().attributes().stream()
-            .filter(each -> entry.schema().attr(each.name()).equals(attr))
-            .toList();
-    if (held.size() < 2) {
-      return false;
+  /** Whether a record may hold the type's values under several names. */
+  public static boolean isPossible(AttributeType type, Schema schema) {
+    return Catalog.hasOwnAliases(type) && schema.hadOtherFirstName(type);
+  }
+
+  /** The stored values that do not show only because of an edit under another name. */
+  public static List<byte[]> endedValues(Attr attr, Supplier<EntryState> record, Schema schema) {
+    if (!isPossible(attr.type(), schema)) {
+      return List.of();
     }
+    EntryState state = record.get();
+    List<AttributeState> held =
+        state.attributes().stream().filter(each -> schema.attr(each.name()).equals(attr)).toList();
+    if (held.size() < 2) {
+      return List.of();
+    }
+    RenamedAttribute stored = new RenamedAttribute(attr.type(), schema);
     held.forEach(stored::add);
     Map<ByteBuffer, Boolean> ended = stored.ended();
-    Rdn rdn = Rdn.of(entry.name().rdn());
-    return values.removeIf(value ->
-        ended.getOrDefault(stored.normal(value), false)
-            && !NamedValues.isPartOf(rdn, attr.type(), value));
+    return stored.parts.stream()
+        .flatMap(part -> part.values.stream())
+        .map(Map.Entry::getKey)
+        .filter(value -> ended.getOrDefault(normal(attr.type(), value), false))
+        .filter(value ->
+            !(state.name() instanceof Name name
+                && NamedValues.isPartOf(Rdn.of(name.rdn()), attr.type(), value)))
+        .toList();
   }
 
   private void add(AttributeState attribute) {
@@ -109,7 +128,7 @@ final class RenamedAttribute {
                 .anyMatch(other ->
                     lastEnding(other, value.getKey(), value.getValue())
                         >= schema.addedAsName(part.name, other.name));
-        ended.merge(normal(value.getKey()), isEnded, Boolean::logicalAnd);
+        ended.merge(normal(type, value.getKey()), isEnded, Boolean::logicalAnd);
       }
     }
     return ended;
@@ -134,7 +153,7 @@ final class RenamedAttribute {
             Math::max);
   }
 
-  private ByteBuffer normal(byte[] value) {
+  private static ByteBuffer normal(AttributeType type, byte[] value) {
     return ByteBuffer.wrap(type.normalize(value));
   }
 }
