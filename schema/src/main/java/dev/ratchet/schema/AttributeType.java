@@ -15,6 +15,7 @@ public final class AttributeType {
   static final int SUBSTRINGS = 16;
   static final int UNKNOWN = 32;
   static final int SUPPLIED = 64;
+  static final int DATED_NAMES = 128;
 
   private final int id;
   private final String oid;
@@ -111,6 +112,11 @@ public final class AttributeType {
   /** Whether it is of the {@link SuppliedSchema}. Any entry may have such an attribute. */
   public boolean supplied() {
     return (flags & SUPPLIED) != 0;
+  }
+
+  /** Whether its values are the DNs of some past moment, which no later rename may change. */
+  public boolean holdsDatedNames() {
+    return (flags & DATED_NAMES) != 0;
   }
 
   public @Nullable View view() {

@@ -114,6 +114,7 @@ final class StandardSchema {
             case 'o' -> AttributeType.ORDERED;
             case '+' -> AttributeType.OPERATIONAL;
             case 'r' -> AttributeType.READ_ONLY;
+            case 'd' -> AttributeType.DATED_NAMES;
             default -> throw new IllegalStateException(fields[4]);
           };
     }

@@ -6,7 +6,7 @@ package dev.ratchet.schema;
  * <p>A line holds names, an OID (see {@link StandardSchema#oid}) and then either {@code ^supertype}
  * or a syntax and an equality rule ({@code -} for none; {@code =} for the syntax's usual one).
  * Flags follow: single-valued (1), substring rule (*), ordering rule (o), operational (+), set by
- * the server only (r).
+ * the server only (r), DNs of a past moment, which follow no rename (d).
  *
  * <p>A type's position is its ID on disk: add at the end, and never remove or reorder.
  */

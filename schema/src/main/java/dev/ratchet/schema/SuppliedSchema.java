@@ -35,12 +35,12 @@ final class SuppliedSchema {
       firstChangeNumber R2.91 INTEGER = 1o+r
       lastChangeNumber R2.92 INTEGER = 1o+r
       changeNumber N3.1.5 INTEGER = 1or
-      targetDN N3.1.6 DN = 1r
+      targetDN N3.1.6 DN = 1rd
       changeType N3.1.7 DIRECTORY_STRING = 1r
       changes N3.1.8 OCTET_STRING = 1r
-      newRDN N3.1.9 DN = 1r
+      newRDN N3.1.9 DN = 1rd
       deleteOldRDN N3.1.10 BOOLEAN = 1r
-      newSuperior N3.1.11 DN = 1r
+      newSuperior N3.1.11 DN = 1rd
       changeTime N3.1.77 TIME = 1or
       targetEntryUUID R2.93 UUID = 1r
       """;

@@ -120,8 +120,7 @@ public final class Catalog {
   public static boolean followsNames(AttributeType type) {
     return type.equality() == MatchingRule.DN
         && !type.operational()
-        // The change log's record the names of their time, and no entry stores them.
-        && !type.supplied()
+        && !type.holdsDatedNames()
         && MemberKind.of(type.name()) == null;
   }
 
