@@ -6,6 +6,6 @@
 
 **Cause.** Once removals take half of an entry's room, they are forgotten without waiting for removed servers, which ends every older edit.
 
-**Open, but no longer silent.** Such forgetting leaves a mark in the record and a key in the index, and `readmit` refuses while any attribute has one, unless it is given `--accept-loss`. It cannot tell whether the returning disk has such an edit, or when its server left. An expired clone needs no command, and still loses its edit. [Forgetting and absent servers](../forgetting-and-absent-servers.md) has the options.
+**A limit, which is reported.** [No rule can end it](../forgetting-and-absent-servers.md#why-it-is-a-limit) in bounded room. Such forgetting leaves a mark in the record and a key in the index, and `readmit` refuses while any attribute has one, unless it is given `--accept-loss`. It cannot tell whether the returning disk has such an edit. The history keeps the edits once they arrive, and the refusal gives the command that lists them.
 
-**Test.** `known-issues/reverts/readmitted-server-loses-a-value-after-half-a-million-removals.py`, expected to fail.
+**Test.** `known-issues/reverts/readmitted-server-loses-a-value-after-half-a-million-removals.py` expects the loss. It fails outright unless `readmit` refuses and the history lists the value.

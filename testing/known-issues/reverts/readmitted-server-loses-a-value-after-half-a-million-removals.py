@@ -5,7 +5,7 @@ removed. The site turns up again, and is readmitted with its disks.
 Expected: the write arrives whole.
 
 Today: `readmit` refuses, and names the list. With --accept-loss the location arrives and
-the value does not. The control has 10,000 removals.
+the value does not, but the history lists it. The control has 10,000 removals.
 
 Cause: once removals take half of the entry's room, Forgetting no longer waits for a
 removed server, and what it writes ends every older edit of the attribute.
@@ -56,5 +56,10 @@ def main() -> tuple[bool, str]:
             lab.operate(*readmit, "--accept-loss").check_returncode()
         lab.lab("start", *FAR)
         require(lambda: lab.admin().must(values(LIST, "l")) == ["afar"], "the write")
+        its_edits = "history", LIST, "--on", "s1", "--server", "s0"
+        require(
+            lambda: "+ description: from-afar" in lab.operate(*its_edits).stdout,
+            "the edit in the history",
+        )
         listed = lab.admin().must(values(LIST, "description"))
     return "from-afar" in listed, f"the location has arrived, and the list is {listed}"

@@ -106,6 +106,9 @@ class BadJobTest {
                   "userPassword (secret)")
               .doesNotContain("{", "lack", "out of reach"));
     }
+    assertThat(cluster.ratchet("history", user(0), "--on", "s0").ok())
+        .contains("+ description: Bad");
+    assertThat(cluster.ratchet("history", user(0), "--on", "s9").ok()).startsWith("No changes.");
     assertThat(
             timed("history", "--by", JOB, "--since", since, "--json")
                 .lines()

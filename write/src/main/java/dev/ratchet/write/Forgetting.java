@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * they are, so it waits until all such edits are here and no server can make another.
  *
  * <p>A removed server or an expired clone may return with such edits, or never. Those are waited
- * for while the entry has room.
+ * for while the entry has room. They alone hold a saved edit only if an operator has given it up.
  */
 final class Forgetting {
   /** An attribute with more removals than these tries to forget them. */
@@ -83,7 +83,7 @@ final class Forgetting {
           System.getLogger("dev.ratchet.directory")
               .log(
                   System.Logger.Level.WARNING,
-                  "%s of %s has no room to remember its removed values. If a removed server or an expired clone returns, its edits of that attribute are lost."
+                  "%s of %s has no room to remember its removed values. Edits of it that `ratchet remove` gave up will not take effect if their server returns."
                       .formatted(set.name(), entry));
         }
       }

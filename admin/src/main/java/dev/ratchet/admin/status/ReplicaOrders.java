@@ -72,8 +72,10 @@ public record ReplicaOrders(Server server, Replicas replicas) {
           409,
           "A server that returns with its old disk would lose the edits that only it holds of "
               + String.join(", and of ", attributes)
-              + ". Too many values have been removed there to remember. Note those edits, run this"
-              + " again with --accept-loss, and then make them again. A server with an empty disk loses nothing.");
+              + ". Too many values have been removed there to remember. A server with an empty disk loses nothing."
+              + " Otherwise run this again with --accept-loss. Once it is back, `ratchet history ENTRY --on SERVER`"
+              + " lists its edits, so that you can make them again. If it was removed longer ago than the history"
+              + " goes back, first read its disk with `ratchet export --data DIR`.");
     }
   }
 

@@ -43,6 +43,12 @@ public final class HistoryCommand implements Callable<Integer> {
   @Option(names = "--by", paramLabel = "DN", description = AUTHOR)
   String by = "";
 
+  @Option(
+      names = "--on",
+      paramLabel = "SERVER",
+      description = "Only the changes that this server took, named as the history names it.")
+  String on = "";
+
   @Option(names = "--since", paramLabel = "TIME", description = TIME)
   String since = "";
 
@@ -65,6 +71,9 @@ public final class HistoryCommand implements Callable<Integer> {
     while (true) {
       gaps.addAll(page.gaps());
       for (ShownChange change : page.changes()) {
+        if (!on.isEmpty() && !on.equals(change.server())) {
+          continue;
+        }
         if (!counts) {
           text.append(
               json ? (byAuthor.isEmpty() ? "\n" : ",\n") + jsonOf(change) : describe(change));
