@@ -2,8 +2,6 @@ package dev.ratchet.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import com.unboundid.ldap.sdk.LDAPException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -12,7 +10,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,6 @@ package dev.ratchet.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Set;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.RulePeriod;
 import dev.ratchet.schema.Schema;
@@ -12,6 +11,7 @@ import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.Removals;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -137,7 +137,8 @@ public final class RemovedValues {
    */
   public static List<Edit> forget(
       StampedValues set, AttributeType type, long version, boolean early, List<byte[]> ended) {
-    List<Long> kept = new ArrayList<>(early ? List.of(FORGOTTEN, FORGOTTEN_EARLY) : List.of(FORGOTTEN));
+    List<Long> kept =
+        new ArrayList<>(early ? List.of(FORGOTTEN, FORGOTTEN_EARLY) : List.of(FORGOTTEN));
     ended.forEach(value -> kept.add(set.hash(value)));
     return List.of(
         new Edit.Restate(

@@ -1,10 +1,10 @@
 package dev.ratchet.write;
 
-import dev.ratchet.directory.entry.RenamedAttribute;
-import dev.ratchet.schema.Attr;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.RenamedAttribute;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.state.AttributeState;
 import dev.ratchet.state.RemovedValues;
@@ -78,7 +78,8 @@ final class Forgetting {
         Attr attr = schema.attr(set.name());
         List<byte[]> ended = RenamedAttribute.endedValues(attr, entry::state, schema);
         edits.addAll(
-            RemovedValues.forget(set, attr.type(), question.version, !question.withDeparted, ended));
+            RemovedValues.forget(
+                set, attr.type(), question.version, !question.withDeparted, ended));
         if (!question.withDeparted) {
           System.getLogger("dev.ratchet.directory")
               .log(

@@ -2,18 +2,18 @@ package dev.ratchet.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.entry.RenamedAttribute;
-import dev.ratchet.schema.Attr;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.RenamedAttribute;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.FormerTypes;
@@ -115,14 +115,17 @@ final class SchemaChange {
     for (AttributeType type : before.types()) {
       if (RenamedAttribute.isPossible(type, before)
           && type.names().stream().map(name -> after.type(name).key()).distinct().count() > 1) {
-        type.names().forEach(name -> reads.dependOn(ReadKey.customValues(Schema.standard().type(name))));
+        type.names()
+            .forEach(name -> reads.dependOn(ReadKey.customValues(Schema.standard().type(name))));
         requireNone(
             reads.directory(),
             state ->
                 state.attributes().stream()
                     .map(held -> before.attr(held.name()))
-                    .filter(attr -> attr.type().equals(type) && partsNames(state, attr, before, after))
-                    .anyMatch(attr -> !RenamedAttribute.endedValues(attr, () -> state, before).isEmpty()),
+                    .filter(
+                        attr -> attr.type().equals(type) && partsNames(state, attr, before, after))
+                    .anyMatch(
+                        attr -> !RenamedAttribute.endedValues(attr, () -> state, before).isEmpty()),
             "deleted values of %s would come back".formatted(type),
             "replace the attribute there first");
       }
@@ -141,7 +144,8 @@ final class SchemaChange {
 
   /** A value is hidden while its entry is deleted, and comes back with it. */
   private static void requireNone(
-      Directory directory, Predicate<EntryState> blocks, String reason, String remedy) throws Refusal {
+      Directory directory, Predicate<EntryState> blocks, String reason, String remedy)
+      throws Refusal {
     Entry base = Objects.requireNonNull(directory.get(EntryId.BASE));
     Cursor cursor =
         directory.search(

@@ -1,28 +1,28 @@
 package dev.ratchet.write;
 
+import static dev.ratchet.write.Forgetting.FROM_REMOVALS;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.CAT;
 import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static dev.ratchet.write.fixture.WritableStore.rename;
-import static dev.ratchet.write.Forgetting.FROM_REMOVALS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.state.change.Removals;
+import com.unboundid.ldap.sdk.Filter;
+import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.Op;
-import dev.ratchet.state.change.Edit;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.LongStream;
-import java.util.List;
-import com.unboundid.ldap.sdk.Filter;
+import dev.ratchet.state.change.Removals;
 import dev.ratchet.write.fixture.TwoStores;
 import dev.ratchet.write.request.WriteOptions;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edits of an attribute whose values are stored under a former name, or in both encodings. */
 class OtherNamesTest extends TwoStores {
@@ -152,10 +152,7 @@ class OtherNamesTest extends TwoStores {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        "|attributeTypes: ( 1.3.6.1.4.1.32473.2 NAME 'badge' EQUALITY " + TEXT + " )",
-        ""
-      })
+      strings = {"|attributeTypes: ( 1.3.6.1.4.1.32473.2 NAME 'badge' EQUALITY " + TEXT + " )", ""})
   void theNamesPartOnlyOnceNoEndedValueWouldReturn(String second) {
     ended("replace: badge|badge: 2");
     String parting = define("'tag'", TEXT) + second;

@@ -2,10 +2,6 @@ package dev.ratchet.directory.entry;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.ratchet.state.change.Name;
-import dev.ratchet.state.EntryState;
-import java.util.function.Supplier;
-import java.util.Set;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
@@ -13,15 +9,19 @@ import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.state.AttributeState;
+import dev.ratchet.state.EntryState;
 import dev.ratchet.state.RemovedValues;
 import dev.ratchet.state.Spellings;
 import dev.ratchet.state.StampedValues;
+import dev.ratchet.state.change.Name;
 import dev.ratchet.state.change.Removals;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
