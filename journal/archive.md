@@ -90,6 +90,31 @@ The archive, on one core, fetched that backlog in 10.9 and 16.1 s, for 3.2 and 3
 We had hoped for twice the backup's time. The first way looks like that only by the command's own time, since each server then replays the changes. But restoring a backup is a copy, and no replay comes near it: a byte of changes costs about ten of a backup.
 So the archive takes an extra backup once the changes reach a tenth of the last one's size, which by these rates keeps a recent moment within twice. Keeping them all would multiply the folder's growth by ten, so only the newest stay, and an older moment takes longer. Nothing was measured at 10M entries.
 
+### A profile, and the floor
+
+The same sizes, on three cores of a busy host, with no start-up caches. The command took 30 s of processor time: 18 s to build layers, 8.5 s in the compilers, and 1.5 s to unpack and check.
+No method had over 5% of the Java samples. Of the building, half is the layers' codec with the merge that feeds it, a third is turning changes into rows and index keys, and a tenth is sorting.
+
+Disk and memory would allow about a second. But twice the backup's 1.2 s leaves three cores 3.6 µs for a change, compiling included, and [a warm replay](replay-into-layers.md) needs 12. So the command alone cannot meet the target with this store. Only the compilers' share was cheap to cut.
+
+| Three alternating runs | The command, s | Its processor time, s |
+|---|---|---|
+| The backup alone | 1.2, 1.0, 1.2 | 1.4, 1.1, 1.4 |
+| The archive, before | 9.8, 13.1, 11.5 | 24.8, 34.9, 30.0 |
+| With less inlining | 8.9, 9.7, 9.8 | 21.9, 23.9, 24.8 |
+| **With compact headers and huge pages too** | 9.7, 8.2, 9.4 | 24.9, 21.0, 24.3 |
+
+In one run each, against 12.1 s, the quick compiler alone took 11.1 s, and the parallel collector 14.8 s.
+
+| Until two servers on those cores serve, three alternating runs | Seconds | Processor time, s |
+|---|---|---|
+| The backup alone | 6.9, 7.5, 7.3 | 16, 18, 17 |
+| The archive, before | 18.3, 16.4, 17.2 | 48, 43, 45 |
+| The archive, now | 14.1, 15.6, 15.6 | 37, 39, 40 |
+| The same moment, with the extra backup that the archive had taken | 8.5, 9.0, 7.9 | 19, 20, 18 |
+
+So it takes 2.1 times as long until servers serve, and the command alone 5 to 8 times. The servers' slow start without caches flatters the first figure. An export from the second server equalled the old cluster's in all 1,050,001 entries.
+
 ## What the first runs found
 
 - **A removed site's writes were mixed in.** In a cut the archive had read both sides. It sent its heads only to a new source, so after one side's removal the other was never asked whether it lacked them. A source now gets the heads whenever another has given changes.

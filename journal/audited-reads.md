@@ -45,4 +45,21 @@ The price is lines for reads that told nothing of a rule's scope. `AuditedMember
 
 With no rule, the server's processor time for a lookup was no higher than before in any round. **With the rule, the goal of losing at most 15% was missed in the fastest round, which lost 22%.** The other two lost 0% and 8%, but contention may hide the cost there.
 
-No profile has been taken. Each line spells the filter, decodes the base and builds JSON, and each turn of a network thread makes one more system call.
+### A profile, and a second measurement
+
+With the rule, `perf` put 12.6% of a server's samples in the audit: 3.0% in Jackson's generator, 3.6% in the kernel's write, 1.2% in copying lines for it, and the rest in many small pieces.
+The write is the floor, since an answer waits for it. `LineFormat` now encodes a field only when it differs from the line before, and a write's lines are copied once and not three times. The two were not timed apart.
+
+Runs of seconds could not tell 10% from 20% on a busy host. So one load ran throughout, and the rule was added and deleted every half second. Each figure is the median of 22 to 30 such pairs, whose middle half spans 15 to 40 points.
+
+| Server's cores, generator's cores | Before: lookups lost | Now: lookups lost | Now: µs of the network and audit threads for a lookup, without and with the rule |
+|---|---|---|---|
+| 1, 2 | 7%, 13%, 10% | 11%, 7%, 5% | 9.3 and 10.2; 7.9 and 8.1; 8.7 and 8.4 |
+| 2, 1, where the generator is the limit | 3%, from 9 longer pairs | 1% | 8.9 and 9.7 |
+| 1, 2, with 16 lookups in flight on each connection | | 5% | 3.6 and 4.1 |
+| 2, 1, the same | 22% | **18%** | 3.1 and 4.0 |
+
+So plain lookups lose under 15%, and did before too: the gain is within the noise. **Pipelined lookups on two cores still miss it.** They cost a third as much, and a line costs the same. A server with more cores was not measured.
+
+We guessed that threads lose time sleeping on the log's lock. A spin of 30 µs lost 19% against 20%, as it had [gained nothing for sign-ins](audit-before-answer.md#waiting-for-the-lock), and was not kept.
+A first encoder, which went through every character of every line, still had 4% of the samples under the pipelined load.
