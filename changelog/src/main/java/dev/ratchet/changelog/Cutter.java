@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,9 +87,6 @@ final class Cutter {
 
   /** Its frontier is a step. */
   Cut.Body make() {
-    if (!backlog.isAll()) {
-      places.readAhead(backlog.events().stream().map(Event::entry).collect(Collectors.toSet()));
-    }
     Set<Long> placed = new LinkedHashSet<>();
     backlog.events().stream()
         .filter(event -> event.kind() != Event.Kind.MODIFY)

@@ -36,7 +36,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,21 +67,18 @@ final class Places {
 
   /** Of an entry that is live or deleted. It is empty once that is purged. */
   EntryState state(long id) {
-    return states.computeIfAbsent(id, this::read);
-  }
-
-  /** Reads their states on several threads. */
-  void readAhead(Set<Long> ids) {
-    states.putAll(List.copyOf(ids).parallelStream().collect(Collectors.toMap(id -> id, this::read)));
-  }
-
-  private EntryState read(long id) {
-    CachedStore store = directory.published().store();
-    Row row =
-        id == EntryId.LOST_AND_FOUND ? directory.published().tree().container() : store.row(id);
-    return row != null
-        ? row.state()
-        : StateCodec.decode(store.database().get(Family.ENTRIES, Keys.number(id)));
+    return states.computeIfAbsent(
+        id,
+        _ -> {
+          CachedStore store = directory.published().store();
+          Row row =
+              id == EntryId.LOST_AND_FOUND
+                  ? directory.published().tree().container()
+                  : store.row(id);
+          return row != null
+              ? row.state()
+              : StateCodec.decode(store.database().get(Family.ENTRIES, Keys.number(id)));
+        });
   }
 
   UUID uuid(long id) {
