@@ -73,8 +73,26 @@ The consumer's own work is in those medians, since it shared the cores. At 3,000
 
 Five servers in two sites took 4,970 writes on 100 names, through a partition, four reverts, a clone and a pause, while two readers went from server to server. Each of 7,986 numbers read the same everywhere, and the copy that the records gave was exact. In 73 records the DN was not the last that the copy had been told, for the reason above. Of 40 polls, 16 took over 2 s. A second run, on the final code and with two reverts, was exact in 6,584 numbers, and 10 of 59 polls took over 2 s. We did not note which fault each had met. Once that cluster was quiet, a write could be read on another server within 0.23 s, in 12 tries.
 
+### At 3,000 writes a second
+
+Servers, load and consumer had five cores, but other work took a tenth to a half of them, and none was idle. So these runs show neither that the targets hold, nor that they fail on servers with room. There were 100,000 entries and almost no reads. The consumer polled every 0.1 s, and each row has all runs in their order.
+
+| | Three servers | Two servers |
+|---|---|---|
+| The writes' median with no reader, in s | 1.3, 1.4 | 0.05, 0.03, 0.02 |
+| The same with a reader | 1.0, 1.5, 1.8 | 0.25, 3.4, 2.0 |
+| All servers' CPU seconds for 15 s, with no reader | 67, 62 | 47, 43, 42 |
+| The same with a reader | 65, 55, 62 | 44, 42, 43 |
+| From a write's answer until the consumer had it: median and worst, in s | 5.2 and 6.0, 3.7 and 4.3, 3.1 and 6.4 | 2.3 and 3.2, 4.9 and 6.0, 4.4 and 5.4 |
+
+The runs with a reader came last, since numbering goes on for ten minutes. On two servers the other work doubled just then, so the writes' times cannot be compared. A cut is a conditional write, so the log is always later than the writes are.
+
+Records that had numbers were read at 21,000 to 35,000 a second. Unread backlogs of 135,000 to 300,000 changes were read at 8,300 to 9,700 a second, and the numbering thread used 33 to 56 µs for each. The rest was waiting for a core, and 74 ms for each cut of 5,000 to be saved. Its profile is flat: a third plays the events, a quarter compares values, and a seventh looks for referrers.
+
+Commit b4874dbf reads a backlog's entries ahead on several threads. That cut their share of the thread from 22% to 13%, but the runs differed by more, so it was taken out. Larger cuts would save most of the 74 ms, but a cut's events are all in memory, photos included.
+
 ## What is left
 
-- Numbering a backlog takes one thread, and half of that reads each entry's state.
+- Numbering a backlog takes one thread.
 - A new attribute stops every consumer, as it does the feed's, though most new ones change no entry.
 - In the model a list stands in for the owner, and only the administrator reads. `ChangeLogRightsTest` has the other readers, on one server.
