@@ -558,7 +558,7 @@ public final class Replica {
     if (clientsNeedIt) {
       peers.fitness().needed();
     }
-    return peers.fitness().lags() || site.staysLate();
+    return peers.fitness().keepsClientsWaiting() || site.staysLate();
   }
 
   public Newcomer newcomer() {

@@ -211,7 +211,7 @@ final class SiteLeases {
       mates.review();
       mayChoose = true;
       answers.expire();
-      lateness.review();
+      lateness.review(grantor.isBarred(me));
       waived &= !hasQuorum();
       if (self.isServing()) {
         changes.review();

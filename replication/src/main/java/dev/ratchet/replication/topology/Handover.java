@@ -27,8 +27,10 @@ final class Handover {
   private int stalls;
   private long nextAt;
   private boolean due;
+  private boolean quick;
 
-  Handover(LocalRun self, Vector vector, Peer peer) {
+  Handover(LocalRun self, Vector vector, Peer peer, boolean quick) {
+    this.quick = quick;
     this.self = self;
     this.vector = vector;
     this.peer = peer;
@@ -41,7 +43,8 @@ final class Handover {
   /** Compares heads every step. Returns whether it is time to change parents. */
   boolean advance() {
     if (!due && self.now() >= nextAt) {
-      nextAt = self.now() + STEP_MILLIS;
+      nextAt = self.now() + (quick ? 100 : STEP_MILLIS);
+      quick = false;
       peer.send(new Compare());
     }
     return due;
