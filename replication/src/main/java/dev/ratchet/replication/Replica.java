@@ -558,7 +558,7 @@ public final class Replica {
     if (clientsNeedIt) {
       peers.fitness().needed();
     }
-    return peers.fitness().keepsClientsWaiting() || site.staysLate();
+    return peers.fitness().lags() || site.staysLate();
   }
 
   public Newcomer newcomer() {

@@ -113,7 +113,7 @@ public final class Fitness {
 
   /** A server that is apart from its site is of no use to other sites, however quick it is. */
   private void tell() {
-    Stalls home = new Stalls(turns.percent() + (yields ? 1000 : 0), lags());
+    Stalls home = new Stalls(turns.percent(), lags());
     Stalls abroad = new Stalls(turns.percent(), lags() || echoes.isApart());
     if (!home.equals(toldHome) || !abroad.equals(toldAbroad) || toldRevision != peers.revision()) {
       toldHome = home;
@@ -127,12 +127,6 @@ public final class Fitness {
   public boolean lags() {
     return cause != Cause.NONE;
   }
-
-  public boolean keepsClientsWaiting() {
-    return Race.READY ? turns.heavy.lags() : lags();
-  }
-
-  public boolean yields;
 
   /** Whether the network has just held it up, however its peers fared. */
   public boolean losesPackets() {

@@ -11,9 +11,6 @@ public final class Lag {
   private static final int PERIODS_TO_LEAVE = 3;
   private static final int PERIODS_TO_RETURN = 10;
 
-  private final int periodsToReturn;
-  public Lag() { this(PERIODS_TO_RETURN); }
-  public Lag(int periodsToReturn) { this.periodsToReturn = periodsToReturn; }
   private boolean lags;
   private int contraryPeriods;
 
@@ -24,7 +21,7 @@ public final class Lag {
 
   public void endPeriod(boolean farBehind) {
     contraryPeriods = farBehind == lags ? 0 : contraryPeriods + 1;
-    if (contraryPeriods == (lags ? periodsToReturn : PERIODS_TO_LEAVE)) {
+    if (contraryPeriods == (lags ? PERIODS_TO_RETURN : PERIODS_TO_LEAVE)) {
       contraryPeriods = 0;
       lags = farBehind;
     }

@@ -347,12 +347,12 @@ public final class Peer {
 
   /** Whether it stalls so often that a short lease would lapse many times a second. */
   public boolean stallsOften() {
-    return stalls.percent() % 1000 > OFTEN_PERCENT;
+    return stalls.percent() > OFTEN_PERCENT;
   }
 
   /** Whether its turns are overdue for most of the time. */
   public boolean isSwamped() {
-    return stalls.percent() % 1000 > 50;
+    return stalls.percent() > 50;
   }
 
   /** Whether it can be given a role. */
@@ -378,16 +378,12 @@ public final class Peer {
     return local ? self.now() < trailsUntil : lags();
   }
 
-  public boolean yields() {
-    return stalls.percent() >= 1000;
-  }
-
   public boolean losesTime() {
     return lostPercent() > TurnPace.HARMLESS_PERCENT;
   }
 
   int lostPercent() {
-    return stalls.percent() % 1000;
+    return stalls.percent();
   }
 
   void tell(Message.Stalls mine) {

@@ -21,7 +21,6 @@ final class TurnPace {
   private final MemberLists lists;
   private final Echoes echoes;
   private final Lag lag = new Lag();
-  final Lag heavy = new Lag(Integer.getInteger("back", 10));
   private long periodAt;
   private long stalledMillis;
   private int percent;
@@ -52,7 +51,6 @@ final class TurnPace {
     // A server that hears nobody may as well be cut off, which says nothing of its pace.
     if (!byNetwork || network.heardAny()) {
       lag.endPeriod((needed || lag.lags()) && isFarBehind());
-      heavy.endPeriod((needed || heavy.lags()) && percent > 25 && isFarBehind());
     }
     periodAt = self.now();
     stalledMillis = 0;

@@ -63,7 +63,6 @@ final class Latecomers {
             run ->
                 reporters.get(run) instanceof Reporter it
                     && lists.members().contains(it.mate.address()));
-    stragglers.lags = run -> reporters.get(run) instanceof Reporter it && it.mate.lags();
   }
 
   /** The reporters may have changed. */
@@ -99,7 +98,7 @@ final class Latecomers {
     late.addAll(stragglers.found());
     reporters.values().stream()
         .map(it -> it.mate)
-        .filter(mate -> mate.lags() && (!dev.ratchet.replication.link.Race.KEEPS_LEASE || (dev.ratchet.replication.link.Race.WHILE_LOSING && mate.peer().losesTime())) && !isInEveryQuorum(mate))
+        .filter(mate -> mate.lags() && !isInEveryQuorum(mate))
         .map(Mate::run)
         .forEach(late::add);
     probe.heads.forEach((origin, usn) -> {
@@ -131,7 +130,7 @@ final class Latecomers {
     while (!freshProbes.isEmpty() && clock.reached(freshProbes.element().at + lagMillis)) {
       Set<RunId> missed = lacking(freshProbes.remove());
       // Its roles may be what swamps a server. It finds that out itself, and gives them up.
-      missed.removeIf(run -> reporters.get(run) instanceof Reporter it && it.mate.isSwamped() && !(dev.ratchet.replication.link.Race.KEEPS_LEASE && it.mate.lags()));
+      missed.removeIf(run -> reporters.get(run) instanceof Reporter it && it.mate.isSwamped());
       stragglers.probed(missed, clock.awake());
     }
   }

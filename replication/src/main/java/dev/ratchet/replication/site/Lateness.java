@@ -12,7 +12,7 @@ import dev.ratchet.replication.link.Peers;
 final class Lateness {
   private final LocalRun self;
   private final Peers peers;
-  private final Lag lag = new Lag(Integer.getInteger("back", 10));
+  private final Lag lag = new Lag();
   private long periodAt;
   private boolean named;
 
@@ -24,19 +24,14 @@ final class Lateness {
 
   /** A server that says it lags is named for that alone, also through its ten good seconds. */
   void named() {
-    named |= dev.ratchet.replication.link.Race.KEEPS_LEASE || !peers.fitness().lags();
+    named |= !peers.fitness().lags();
   }
 
-  private int balance;
-
-  void review(boolean barred) {
-    balance += barred ? 1 : -1;
-    named = dev.ratchet.replication.link.Race.READY ? balance > 0 : named;
+  void review() {
     if (self.now() - periodAt >= Lag.PERIOD_MILLIS) {
       lag.endPeriod(named && self.ageMillis() >= self.patience().warmUp());
       periodAt = self.now();
       named = false;
-      balance = 0;
     }
   }
 

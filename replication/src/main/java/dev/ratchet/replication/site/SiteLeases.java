@@ -211,7 +211,7 @@ final class SiteLeases {
       mates.review();
       mayChoose = true;
       answers.expire();
-      lateness.review(grantor.isBarred(me));
+      lateness.review();
       waived &= !hasQuorum();
       if (self.isServing()) {
         changes.review();

@@ -39,7 +39,6 @@ final class Stragglers {
   private final Map<RunId, Score> scores = new LinkedHashMap<>();
   private final long warmUpMillis;
   private final Predicate<RunId> isMember;
-  Predicate<RunId> lags = _ -> false;
   private int probes;
   private long periodAt;
 
@@ -74,17 +73,9 @@ final class Stragglers {
             .toArray();
     int usual = misses.length == 0 ? probes : misses[(misses.length - 1) / 2];
     int allowed = Math.max(probes / PROBES_PER_MISS, TIMES_THE_USUAL * usual);
-    int fit = scores.entrySet().stream().filter(it -> isMember.test(it.getKey()) && !lags.test(it.getKey())).mapToInt(it -> it.getValue().misses).sum();
-    for (var each : scores.entrySet()) {
-      Score score = each.getValue();
+    for (Score score : scores.values()) {
       boolean bad = score.misses > allowed && now - score.since > warmUpMillis;
       score.badPeriods = Math.clamp(score.badPeriods + (bad ? 1L : -1L), 0, BAD_PERIODS);
-      if (dev.ratchet.replication.link.Race.WHEN_SEEN && lags.test(each.getKey()) && score.misses > TIMES_THE_USUAL * usual) {
-        score.badPeriods = BAD_PERIODS;
-      }
-      if (dev.ratchet.replication.link.Race.WHEN_MOST && lags.test(each.getKey()) && score.misses > fit) {
-        score.badPeriods = BAD_PERIODS;
-      }
       score.straggles = score.badPeriods >= (score.straggles ? 1 : BAD_PERIODS);
       score.misses = 0;
     }

@@ -27,10 +27,8 @@ final class Handover {
   private int stalls;
   private long nextAt;
   private boolean due;
-  private boolean quick;
 
-  Handover(LocalRun self, Vector vector, Peer peer, boolean quick) {
-    this.quick = quick;
+  Handover(LocalRun self, Vector vector, Peer peer) {
     this.self = self;
     this.vector = vector;
     this.peer = peer;
@@ -43,8 +41,7 @@ final class Handover {
   /** Compares heads every step. Returns whether it is time to change parents. */
   boolean advance() {
     if (!due && self.now() >= nextAt) {
-      nextAt = self.now() + (quick ? 100 : STEP_MILLIS);
-      quick = false;
+      nextAt = self.now() + STEP_MILLIS;
       peer.send(new Compare());
     }
     return due;

@@ -91,18 +91,9 @@ public final class ParentChoice {
   }
 
   public void review() {
-    choose();
-    List<String> home = ledger.roster().layout().serversOf(self.settings().site());
-    peers.fitness().yields = dev.ratchet.replication.link.Race.YIELDS && parent != null && home.indexOf(parent) > home.indexOf(self.address()) && home.contains(self.address()) && home.indexOf(parent) < 5;
-  }
-
-  private boolean yields;
-
-  private void choose() {
-    if (builtRevision != ledger.siteMap().revision() || yields != peers.fitness().yields || lags != peers.fitness().lags()) {
+    if (builtRevision != ledger.siteMap().revision() || lags != peers.fitness().lags()) {
       builtRevision = ledger.siteMap().revision();
       lags = peers.fitness().lags();
-      yields = peers.fitness().yields;
       candidates = candidates();
     }
     int rank = parent == null ? -1 : candidates.indexOf(parent);
@@ -112,13 +103,10 @@ public final class ParentChoice {
       standbys.forEach(peers::reach);
     }
     for (String address : candidates) {
-      if (dev.ratchet.replication.link.Race.KEEPS_END && present != null && !present.isLocal() && isUsable(present) && siteOf(address).equals(present.hello().site()) && !address.equals(ledger.roster().layout().serversOf(siteOf(address)).getFirst())) {
-        handover = null;
-        return;
-      }
       Peer peer = peers.reach(address);
       if (peer != null && isUsable(peer)) {
         if (present == null || !isUsable(present) || isParent(peer) || mayHandOver(peer)) {
+
           if (present != null && !present.isLocal() && !isParent(peer) && isUsable(present)) {
             relieved = present;
             relievedAt = self.now();
@@ -141,7 +129,7 @@ public final class ParentChoice {
         return;
       }
     }
-    if (present == null || !present.isServing() || (present.isLocal() && (present.lags() || present.yields()))) {
+    if (present == null || !present.isServing() || (present.isLocal() && present.lags())) {
       parent = null;
     }
   }
@@ -151,12 +139,6 @@ public final class ParentChoice {
    * so that changing to one needs no handshake.
    */
   private List<String> standbysAfter(int rank) {
-    String at = siteOf(candidates.get(rank));
-    if (dev.ratchet.replication.link.Race.FIT_STANDBY && !at.equals(self.settings().site())) {
-      Stream<String> near = candidates.stream().filter(it -> !it.equals(parent) && siteOf(it).equals(at) && peers.reach(it) instanceof Peer peer && peer.isFit()).limit(1);
-      Stream<String> far = candidates.stream().skip(rank + 1L).filter(it -> !siteOf(it).equals(at)).limit(1);
-      return Stream.concat(near, far).toList();
-    }
     if (rank + 1 == candidates.size()) {
       return List.of();
     }
@@ -182,7 +164,7 @@ public final class ParentChoice {
   }
 
   private boolean isUsable(Peer peer) {
-    return peer.isFit() && !peer.yields()
+    return peer.isFit()
         && !hasFrozen(peer)
         && peer.silentMillis() < self.timing().quiet()
         && peer.inbound().state() != InboundReplication.State.BROKEN;
@@ -190,7 +172,7 @@ public final class ParentChoice {
 
   private boolean mayHandOver(Peer better) {
     if (handover == null || !handover.isTo(better)) {
-      handover = new Handover(self, ledger.vector(), better, dev.ratchet.replication.link.Race.QUICK && better.isLocal() && peers.find(parent) instanceof Peer now && !now.isLocal());
+      handover = new Handover(self, ledger.vector(), better);
     }
     return handover.advance();
   }
@@ -215,7 +197,7 @@ public final class ParentChoice {
       candidates.add(home.get(parentOf(child)));
     }
     // The others pass over a server that lags, so a WAN link of its own would be the site's second.
-    candidates.addAll(lags ? home : home.subList(0, yields ? Math.min(5, home.size()) : rank));
+    candidates.addAll(lags ? home : home.subList(0, rank));
     candidates.remove(address);
     ledger
         .siteMap()
