@@ -553,12 +553,12 @@ public final class Replica {
     return site.cannotServe();
   }
 
-  /** Whether it is far slower than its peers. That is found out only while it is needed. */
+  /** Whether its clients wait far longer than its peers' do. That shows only while it is needed. */
   public boolean lags(boolean clientsNeedIt) {
     if (clientsNeedIt) {
       peers.fitness().needed();
     }
-    return peers.fitness().lags() || site.staysLate();
+    return peers.fitness().keepsClientsWaiting() || site.staysLate();
   }
 
   public Newcomer newcomer() {

@@ -128,6 +128,11 @@ public final class Fitness {
     return cause != Cause.NONE;
   }
 
+  /** Whether it lags by so much that its own clients are better off elsewhere. */
+  public boolean keepsClientsWaiting() {
+    return turns.keepsClientsWaiting();
+  }
+
   /** Whether the network has just held it up, however its peers fared. */
   public boolean losesPackets() {
     return turns.losesPackets();

@@ -11,8 +11,22 @@ public final class Lag {
   private static final int PERIODS_TO_LEAVE = 3;
   private static final int PERIODS_TO_RETURN = 10;
 
+  private final int periodsToReturn;
   private boolean lags;
   private int contraryPeriods;
+
+  public Lag() {
+    this(PERIODS_TO_RETURN);
+  }
+
+  private Lag(int periodsToReturn) {
+    this.periodsToReturn = periodsToReturn;
+  }
+
+  /** Ends as quickly as it begins, since a slow server keeps its clients, and so its load. */
+  public static Lag forClients() {
+    return new Lag(PERIODS_TO_LEAVE);
+  }
 
   /** Whether one amount is so much less than another that chance does not explain it. */
   public static boolean isFarBelow(long amount, long other) {
@@ -21,7 +35,7 @@ public final class Lag {
 
   public void endPeriod(boolean farBehind) {
     contraryPeriods = farBehind == lags ? 0 : contraryPeriods + 1;
-    if (contraryPeriods == (lags ? PERIODS_TO_RETURN : PERIODS_TO_LEAVE)) {
+    if (contraryPeriods == (lags ? periodsToReturn : PERIODS_TO_LEAVE)) {
       contraryPeriods = 0;
       lags = farBehind;
     }

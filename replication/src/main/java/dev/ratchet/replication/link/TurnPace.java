@@ -16,11 +16,15 @@ final class TurnPace {
   /** A server that loses no more than this share of a period is never far behind. */
   static final int HARMLESS_PERCENT = 5;
 
+  /** One that loses more than this is far slower for its own clients, with a lease or without. */
+  private static final int FELT_PERCENT = 25;
+
   private final LocalRun self;
   private final Peers peers;
   private final MemberLists lists;
   private final Echoes echoes;
   private final Lag lag = new Lag();
+  private final Lag felt = Lag.forClients();
   private long periodAt;
   private long stalledMillis;
   private int percent;
@@ -50,7 +54,9 @@ final class TurnPace {
     blamesNetwork = lag.lags() ? blamesNetwork : byNetwork;
     // A server that hears nobody may as well be cut off, which says nothing of its pace.
     if (!byNetwork || network.heardAny()) {
-      lag.endPeriod((needed || lag.lags()) && isFarBehind());
+      boolean farBehind = (needed || lag.lags()) && isFarBehind();
+      lag.endPeriod(farBehind);
+      felt.endPeriod(farBehind && percent > FELT_PERCENT);
     }
     periodAt = self.now();
     stalledMillis = 0;
@@ -98,6 +104,10 @@ final class TurnPace {
 
   boolean lags() {
     return lag.lags();
+  }
+
+  boolean keepsClientsWaiting() {
+    return felt.lags();
   }
 
   /** Whether it lags by its links, and not by its processor. */

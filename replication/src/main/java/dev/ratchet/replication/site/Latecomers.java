@@ -62,7 +62,8 @@ final class Latecomers {
             timing.patience().warmUp(),
             run ->
                 reporters.get(run) instanceof Reporter it
-                    && lists.members().contains(it.mate.address()));
+                    && lists.members().contains(it.mate.address()),
+            run -> reporters.get(run) instanceof Reporter it && it.mate.lags());
   }
 
   /** The reporters may have changed. */
@@ -96,11 +97,6 @@ final class Latecomers {
   private void judge(Probe probe, IntToLongFunction commonUsn, BitSet heldUp) {
     Set<RunId> late = lacking(probe);
     late.addAll(stragglers.found());
-    reporters.values().stream()
-        .map(it -> it.mate)
-        .filter(mate -> mate.lags() && !isInEveryQuorum(mate))
-        .map(Mate::run)
-        .forEach(late::add);
     probe.heads.forEach((origin, usn) -> {
       if (commonUsn.applyAsLong(origin) < usn) {
         heldUp.set(origin);
@@ -122,15 +118,11 @@ final class Latecomers {
     }
   }
 
-  private boolean isInEveryQuorum(Mate mate) {
-    return lists.members().size() < Tempo.SMALL_SITE && lists.members().contains(mate.address());
-  }
-
   private void findStragglers(long lagMillis) {
     while (!freshProbes.isEmpty() && clock.reached(freshProbes.element().at + lagMillis)) {
       Set<RunId> missed = lacking(freshProbes.remove());
       // Its roles may be what swamps a server. It finds that out itself, and gives them up.
-      missed.removeIf(run -> reporters.get(run) instanceof Reporter it && it.mate.isSwamped());
+      missed.removeIf(run -> reporters.get(run) instanceof Reporter it && it.mate.isSwamped() && !it.mate.lags());
       stragglers.probed(missed, clock.awake());
     }
   }

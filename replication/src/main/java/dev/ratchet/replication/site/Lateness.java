@@ -2,36 +2,33 @@ package dev.ratchet.replication.site;
 
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.link.Lag;
-import dev.ratchet.replication.link.Peers;
 
 /**
- * Notices that the site names this server late second after second. Each of its requests then waits
- * for a floor, whatever the cause is. Only a server that is behind a quorum is named, so load that
- * slows a whole site does not count.
+ * Notices that the site grants this server no lease for most of the time, second after second. Its
+ * requests then wait for a floor, whatever the cause is. Only a server that is behind a quorum is
+ * named late, so load that slows a whole site does not count.
  */
 final class Lateness {
   private final LocalRun self;
-  private final Peers peers;
-  private final Lag lag = new Lag();
+  private final Lag lag = Lag.forClients();
   private long periodAt;
-  private boolean named;
+  private int reviews;
+  private int barredReviews;
 
-  Lateness(LocalRun self, Peers peers) {
+  Lateness(LocalRun self) {
     this.self = self;
-    this.peers = peers;
     periodAt = self.now();
   }
 
-  /** A server that says it lags is named for that alone, also through its ten good seconds. */
-  void named() {
-    named |= !peers.fitness().lags();
-  }
-
-  void review() {
+  /** With {@code barred}, the site has named it late and it is still on probation. */
+  void review(boolean barred) {
+    reviews++;
+    barredReviews += barred ? 1 : 0;
     if (self.now() - periodAt >= Lag.PERIOD_MILLIS) {
-      lag.endPeriod(named && self.ageMillis() >= self.patience().warmUp());
+      lag.endPeriod(2 * barredReviews > reviews && self.ageMillis() >= self.patience().warmUp());
       periodAt = self.now();
-      named = false;
+      reviews = 0;
+      barredReviews = 0;
     }
   }
 

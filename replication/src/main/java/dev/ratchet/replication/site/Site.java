@@ -210,7 +210,7 @@ public final class Site implements Pacing {
     return watch.cannotServe();
   }
 
-  /** Whether the site has named this server late in each of the last few seconds. */
+  /** Whether the site has left this server without a lease for most of the last few seconds. */
   public boolean staysLate() {
     return leases.lateness.lasts();
   }

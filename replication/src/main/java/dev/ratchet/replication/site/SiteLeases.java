@@ -62,7 +62,7 @@ final class SiteLeases {
     heads = new ShownHeads(self, log, applier, clock);
     reads = new ReadLeases(self, peers, mates, lists, heads, tempo);
     answers = new HeldAnswers(self);
-    lateness = new Lateness(self, peers);
+    lateness = new Lateness(self);
     grantor = new Grantor(self, heads, lists);
     changes = new MemberChanges(self, log, peers, mates, lists);
     me = new Mate(self, this::receivedFromSelf);
@@ -107,7 +107,6 @@ final class SiteLeases {
           // Only a floor tells a server how far it is behind, and it may have no client to ask for
           // one.
           reads.use();
-          lateness.named();
         }
       }
       case Common common -> {
@@ -211,7 +210,7 @@ final class SiteLeases {
       mates.review();
       mayChoose = true;
       answers.expire();
-      lateness.review();
+      lateness.review(grantor.isBarred(me));
       waived &= !hasQuorum();
       if (self.isServing()) {
         changes.review();

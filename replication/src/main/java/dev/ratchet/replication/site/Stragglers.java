@@ -6,10 +6,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Finds the servers that lag behind a quorum second after second, and far more often than the rest,
  * though perhaps never for long. Each would set the pace of every write of its site.
+ *
+ * <p>A server that says it lags is found at once, but only if it misses more often than all the fit
+ * members together. Otherwise its clients would wait, and the site's writes gain little. See
+ * journal/leases-and-links-on-noisy-hosts.md.
  */
 final class Stragglers {
   private static final long PERIOD_MILLIS = 1000;
@@ -39,11 +44,13 @@ final class Stragglers {
   private final Map<RunId, Score> scores = new LinkedHashMap<>();
   private final long warmUpMillis;
   private final Predicate<RunId> isMember;
+  private final Predicate<RunId> lags;
   private int probes;
   private long periodAt;
 
-  Stragglers(long warmUpMillis, Predicate<RunId> isMember) {
+  Stragglers(long warmUpMillis, Predicate<RunId> isMember, Predicate<RunId> lags) {
     this.isMember = isMember;
+    this.lags = lags;
     this.warmUpMillis = warmUpMillis;
   }
 
@@ -65,22 +72,27 @@ final class Stragglers {
   }
 
   private void endPeriod(long now) {
-    int[] misses =
-        scores.entrySet().stream()
-            .filter(it -> isMember.test(it.getKey()))
-            .mapToInt(it -> it.getValue().misses)
-            .sorted()
-            .toArray();
+    int[] misses = missesOf(isMember).sorted().toArray();
     int usual = misses.length == 0 ? probes : misses[(misses.length - 1) / 2];
     int allowed = Math.max(probes / PROBES_PER_MISS, TIMES_THE_USUAL * usual);
-    for (Score score : scores.values()) {
+    int ofTheFit = missesOf(isMember.and(lags.negate())).sum();
+    scores.forEach((run, score) -> {
       boolean bad = score.misses > allowed && now - score.since > warmUpMillis;
-      score.badPeriods = Math.clamp(score.badPeriods + (bad ? 1L : -1L), 0, BAD_PERIODS);
+      score.badPeriods =
+          lags.test(run) && score.misses > ofTheFit
+              ? BAD_PERIODS
+              : Math.clamp(score.badPeriods + (bad ? 1L : -1L), 0, BAD_PERIODS);
       score.straggles = score.badPeriods >= (score.straggles ? 1 : BAD_PERIODS);
       score.misses = 0;
-    }
+    });
     probes = 0;
     periodAt = now;
+  }
+
+  private IntStream missesOf(Predicate<RunId> which) {
+    return scores.entrySet().stream()
+        .filter(it -> which.test(it.getKey()))
+        .mapToInt(it -> it.getValue().misses);
   }
 
   List<RunId> found() {
