@@ -17,6 +17,7 @@ import java.util.Map;
  */
 final class Handover {
   private static final long STEP_MILLIS = 1000;
+  private static final long HURRIED_STEP_MILLIS = 100;
   private static final int STEPS_WITHOUT_PROGRESS = 3;
 
   private final LocalRun self;
@@ -25,7 +26,8 @@ final class Handover {
   private final Map<RunId, Long> goal = new HashMap<>();
   private long shortfall;
   private int stalls;
-  private long nextAt;
+  private int steps;
+  private long comparedAt;
   private boolean due;
 
   Handover(LocalRun self, Vector vector, Peer peer) {
@@ -38,10 +40,16 @@ final class Handover {
     return peer.equals(other);
   }
 
-  /** Compares heads every step. Returns whether it is time to change parents. */
-  boolean advance() {
-    if (!due && self.now() >= nextAt) {
-      nextAt = self.now() + STEP_MILLIS;
+  /**
+   * Compares heads every step. Returns whether it is time to change parents.
+   *
+   * @param hurried the site has two WAN links until then, so the first step is short
+   */
+  boolean advance(boolean hurried) {
+    long stepMillis = hurried && steps == 1 ? HURRIED_STEP_MILLIS : STEP_MILLIS;
+    if (!due && (steps == 0 || self.now() - comparedAt >= stepMillis)) {
+      steps++;
+      comparedAt = self.now();
       peer.send(new Compare());
     }
     return due;

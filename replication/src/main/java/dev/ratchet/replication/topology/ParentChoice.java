@@ -8,6 +8,7 @@ import dev.ratchet.replication.link.InboundReplication;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.port.Notice;
+import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.replication.wire.Message.Heads;
 import dev.ratchet.replication.wire.Message.TreeRole;
@@ -103,10 +104,12 @@ public final class ParentChoice {
       standbys.forEach(peers::reach);
     }
     for (String address : candidates) {
+      if (present != null && isNoBetter(address, present)) {
+        continue;
+      }
       Peer peer = peers.reach(address);
       if (peer != null && isUsable(peer)) {
-        if (present == null || !isUsable(present) || isParent(peer) || mayHandOver(peer)) {
-
+        if (present == null || !isUsable(present) || isParent(peer) || mayHandOver(present, peer)) {
           if (present != null && !present.isLocal() && !isParent(peer) && isUsable(present)) {
             relieved = present;
             relievedAt = self.now();
@@ -134,22 +137,32 @@ public final class ParentChoice {
     }
   }
 
+  /** Of another site's servers only the oldest is worth a move, since it is that site's root. */
+  private boolean isNoBetter(String address, Peer present) {
+    String site = present.hello().site();
+    return !present.isLocal()
+        && !address.equals(parent)
+        && siteOf(address).equals(site)
+        && ledger.roster().layout().serversOf(site).indexOf(address) > 0
+        && isUsable(present);
+  }
+
   /**
-   * The next choice, and for a WAN link also the next in another site. Links to them are kept open,
-   * so that changing to one needs no handshake.
+   * The next choice. For a WAN link that is another fit server of the same site, and the next in
+   * another site. Links to them are kept open, so that changing to one needs no handshake.
    */
   private List<String> standbysAfter(int rank) {
-    if (rank + 1 == candidates.size()) {
-      return List.of();
-    }
-    String next = candidates.get(rank + 1);
     String site = siteOf(candidates.get(rank));
+    Stream<String> later = candidates.stream().skip(rank + 1L);
     if (site.equals(self.settings().site())) {
-      return List.of(next);
+      return later.limit(1).toList();
     }
-    Stream<String> elsewhere =
-        candidates.stream().skip(rank + 1L).filter(address -> !siteOf(address).equals(site));
-    return Stream.concat(Stream.of(next), elsewhere.limit(1)).distinct().toList();
+    Stream<String> beside =
+        candidates.stream()
+            .filter(address -> !address.equals(parent) && siteOf(address).equals(site))
+            .filter(address -> peers.reach(address) instanceof Peer peer && peer.isFit());
+    Stream<String> elsewhere = later.filter(address -> !siteOf(address).equals(site));
+    return Stream.concat(beside.limit(1), elsewhere.limit(1)).toList();
   }
 
   private boolean mayFailOver(@Nullable Peer present) {
@@ -170,11 +183,15 @@ public final class ParentChoice {
         && peer.inbound().state() != InboundReplication.State.BROKEN;
   }
 
-  private boolean mayHandOver(Peer better) {
+  private boolean mayHandOver(Peer present, Peer better) {
     if (handover == null || !handover.isTo(better)) {
       handover = new Handover(self, ledger.vector(), better);
     }
-    return handover.advance();
+    return handover.advance(!present.isLocal() && better.isLocal() && hasWanLink(better));
+  }
+
+  private boolean hasWanLink(Peer mate) {
+    return !ledger.serverLists().writtenBy(mate.address(), Control.RemoteList.class).isEmpty();
   }
 
   public void received(Peer peer, Heads heads) {

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.Timing;
 import dev.ratchet.replication.wire.Message;
+import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What leases cost the clients of a large site, in simulated time. */
 class ReadSiteTest {
@@ -69,7 +72,7 @@ class ReadSiteTest {
   /** Its turns begin on time, so only its site can tell. */
   @Test
   void aServerThatItsSiteKeepsNamingLateSaysThatItIsSlow() {
-    ReadSite site = new ReadSite(new BusyCluster.Shape(5, 1, 1, 0, 50, 15, 1), MILLISECOND / 2);
+    ReadSite site = warmSite(5, 50);
     Machine slow = site.servers.getLast();
     slow.hangStore(300 * MILLISECOND);
     assertThat(site.cluster.runUntil(() -> isSlow(slow), 4 * SECOND)).as("one stall").isFalse();
@@ -80,29 +83,57 @@ class ReadSiteTest {
     assertThat(site.cluster.runUntil(() -> !isSlow(slow), 30 * SECOND)).isTrue();
   }
 
-  /** Its site names it late for as long as it says that it lags. */
   @Test
-  void aStarvedServerIsSlowForOnlyTenGoodSecondsMore() {
-    ReadSite site = new ReadSite(new BusyCluster.Shape(5, 1, 1, 0, 50, 15, 1), MILLISECOND / 2);
+  void aServerThatWasStarvedHasItsLeaseAndIsReadyWhileItStillSaysThatItLags() {
+    ReadSite site = warmSite(5, 200);
     Machine starved = site.servers.getLast();
-    site.cluster.run(Timing.DEFAULT.patience().warmUp() * MILLISECOND);
-    boolean slow = false;
-    for (int i = 0; i < 200; i++) {
-      starved.pause();
-      site.cluster.run(30 * MILLISECOND);
-      starved.resume();
-      site.cluster.run(10 * MILLISECOND);
-      // Asking also tells it that clients need it, without which it does not judge its turns.
-      slow = isSlow(starved);
-    }
-    assertThat(slow).isTrue();
-    assertThat(site.cluster.runUntil(() -> !isSlow(starved), 12 * SECOND)).isTrue();
-    assertThat(site.cluster.runUntil(() -> isSlow(starved), 4 * SECOND)).as("again").isFalse();
+    starved.starve(25);
+    site.cluster.run(6 * SECOND);
+    assertThat(isSlow(starved)).isTrue();
+
+    starved.cure();
+    site.cluster.run(5 * SECOND);
+    site.beginTiming();
+    assertThat(site.cluster.runUntil(() -> !isSlow(starved), 3 * SECOND)).isTrue();
+
+    assertThat(site.readMillis(starved::equals, 0.9)).isZero();
+    assertThat(Cluster.status(starved).warnings().toString()).contains("processor time");
+    assertThat(site.cluster.runUntil(() -> isSlow(starved), 8 * SECOND)).as("again").isFalse();
+  }
+
+  /** It misses too few probes to straggle, but would still set the slowest writes' pace. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aServerThatLagsInAQuietSiteHoldsUpNoWrite(int servers) {
+    ReadSite site = warmSite(servers, 200);
+    Machine noisy = site.servers.getLast();
+    site.cluster.run(SECOND);
+    double usual = site.writeMillis(_ -> true, 0.99);
+
+    site.steal(noisy, 0.2);
+    site.cluster.run(8 * SECOND);
+    site.beginTiming();
+    site.cluster.run(5 * SECOND);
+
+    assertThat(site.writeMillis(it -> !it.equals(noisy), 0.99)).isLessThan(2 * usual);
+    assertThat(isSlow(noisy)).isTrue();
+  }
+
+  /** Every quorum of two has both servers, so neither is ever named late. */
+  @Test
+  void aStarvedServerThatKeepsItsLeaseIsSlowToo() {
+    ReadSite site = new ReadSite(new BusyCluster.Shape(4, 2, 2, 6, 200, 16, 1), MILLISECOND / 2);
+    Machine starved = site.servers.getLast();
+    starved.starve(50);
+    site.cluster.run(5 * SECOND);
+    assertThat(site.servers).filteredOn(ReadSiteTest::isSlow).containsExactly(starved);
+    starved.cure();
+    assertThat(site.cluster.runUntil(() -> !isSlow(starved), 5 * SECOND)).isTrue();
   }
 
   @Test
   void serversThatAllFallBehindAlikeDoNot() {
-    ReadSite site = new ReadSite(new BusyCluster.Shape(5, 1, 1, 0, 50, 15, 1), MILLISECOND / 2);
+    ReadSite site = warmSite(5, 50);
     site.servers.forEach(server -> server.setApplyRate(30));
     site.cluster.run(6 * SECOND);
     assertThat(site.servers).noneMatch(ReadSiteTest::isSlow);
@@ -110,6 +141,11 @@ class ReadSiteTest {
 
   private static boolean isSlow(Machine server) {
     return server.replica().lags(true);
+  }
+
+  private static ReadSite warmSite(int servers, int writesPerSecond) {
+    return new ReadSite(
+        new BusyCluster.Shape(servers, 1, 1, 0, writesPerSecond, 15, 1), MILLISECOND / 2);
   }
 
   private static ReadSite site(long lanDelay) {
