@@ -24,10 +24,14 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,11 +48,11 @@ final class ReadinessTest {
       "127.%d.%d.".formatted(new Random().nextInt(1, 255), new Random().nextInt(256));
 
   @AutoClose private final HttpClient balancer = HttpClient.newHttpClient();
+  private final Deque<AutoCloseable> running = new ArrayDeque<>();
   @TempDir Path home;
 
   @Test
   void aServerThatWarmsUpKeepsItsClientsAndIsReadyForWrites() throws Exception {
-    found();
     WarmUp endless = new WarmUp(new WarmUp.Terms(ENDLESS, 0, 0, DAY_MILLIS, 0, 0, 0));
     try (Server server = Server.start(config(1), endless);
         Server _ = Server.start(config(2))) {
@@ -64,76 +68,53 @@ final class ReadinessTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aColdPortStaysShutUntilTheCodeIsWarmOrItsSiteNeedsIt(boolean needed) throws Exception {
-    found();
     WarmUp endless = new WarmUp(new WarmUp.Terms(ENDLESS, 0, DAY_MILLIS, DAY_MILLIS, 0, 1, 0));
-    try (Server one = Server.start(config(1));
-        Server two = Server.start(config(2));
-        var _ = admin(one);
-        var _ = admin(two)) {
-      await(ready(1), "200 ready\n");
-      await(ready(2), "200 ready\n");
-      try (Server three = Server.start(config(3), endless)) {
-        while (!three.serving() && !nextStep(three).startsWith("Warming up")) {
-          Thread.sleep(20);
-        }
-        assertThatThrownBy(() -> connect(3)).isInstanceOf(ConnectException.class);
-
-        if (needed) {
-          one.drain().orElseThrow().advanceTo(Drain.Stage.ANNOUNCED);
-          two.drain().orElseThrow().advanceTo(Drain.Stage.ANNOUNCED);
-        } else {
-          endless.stop();
-        }
-        three.firstServing().get();
-        connect(3).close();
+    List<Server> pair = startReadyPair();
+    try (Server three = Server.start(config(3), endless)) {
+      while (!three.serving() && !nextStep(three).startsWith("Warming up")) {
+        Thread.sleep(20);
       }
+      assertThatThrownBy(() -> connect(3)).isInstanceOf(ConnectException.class);
+
+      if (needed) {
+        pair.forEach(mate -> mate.drain().orElseThrow().advanceTo(Drain.Stage.ANNOUNCED));
+      } else {
+        endless.stop();
+      }
+      three.firstServing().get();
+      connect(3).close();
     }
   }
 
   @Test
   void aColdPortOpensAtOnceInAQuietSite() throws Exception {
-    found();
     WarmUp endless = new WarmUp(new WarmUp.Terms(ENDLESS, 0, DAY_MILLIS, DAY_MILLIS, 0, 1, 200));
-    try (Server one = Server.start(config(1));
-        Server two = Server.start(config(2));
-        var _ = admin(one);
-        var _ = admin(two)) {
-      await(ready(1), "200 ready\n");
-      await(ready(2), "200 ready\n");
-      try (Server three = Server.start(config(3), endless)) {
-        three.firstServing().get();
-        connect(3).close();
-        assertThat(endless.isUnderWay()).isTrue();
-      }
+    startReadyPair();
+    try (Server three = Server.start(config(3), endless)) {
+      three.firstServing().get();
+      connect(3).close();
+      assertThat(endless.isUnderWay()).isTrue();
     }
   }
 
   @Test
   void aFullServerLeavesItsBalancerOnlyWhileAMateHasRoom() throws Exception {
-    found();
-    try (Server one = Server.start(config(1, "--max-connections=1"));
-        Server two = Server.start(config(2, "--max-connections=1"));
-        var _ = admin(one);
-        var _ = admin(two)) {
-      await(ready(1), "200 ready\n");
-      await(ready(2), "200 ready\n");
-      try (Socket _ = connect(1)) {
-        await(ready(1), "404 it is at max-connections\n");
-        assertThat(new Replicas(one, new NumberClashes()).report().alarms())
-            .anyMatch(alarm -> alarm.contains("max-connections"));
-        try (Socket _ = connect(2)) {
-          await(ready(1), "200 ready\n");
-          await(ready(2), "200 ready\n");
-        }
-        await(ready(1), "404 it is at max-connections\n");
+    Server one = startReadyPair("--max-connections=1").getFirst();
+    try (Socket _ = connect(1)) {
+      await(ready(1), "404 it is at max-connections\n");
+      assertThat(new Replicas(one, new NumberClashes()).report().alarms())
+          .anyMatch(alarm -> alarm.contains("max-connections"));
+      try (Socket _ = connect(2)) {
+        await(ready(1), "200 ready\n");
+        await(ready(2), "200 ready\n");
       }
-      await(ready(1), "200 ready\n");
+      await(ready(1), "404 it is at max-connections\n");
     }
+    await(ready(1), "200 ready\n");
   }
 
   @Test
   void aServerThatIsCutOffClosesItsPortAndTheOthersKeepTheirClients() throws Exception {
-    found();
     Path blocked = home.resolve("blocked");
     try (Server one = Server.start(config(1));
         Server _ = Server.start(config(2));
@@ -160,7 +141,31 @@ final class ReadinessTest {
     }
   }
 
-  private void found() throws Exception {
+  /** They run until the test has ended. */
+  private List<Server> startReadyPair(String... more) throws Exception {
+    Server one = keep(Server.start(config(1, more)));
+    Server two = keep(Server.start(config(2, more)));
+    keep(admin(one));
+    keep(admin(two));
+    await(ready(1), "200 ready\n");
+    await(ready(2), "200 ready\n");
+    return List.of(one, two);
+  }
+
+  private <T extends AutoCloseable> T keep(T started) {
+    running.push(started);
+    return started;
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    while (!running.isEmpty()) {
+      running.pop().close();
+    }
+  }
+
+  @BeforeEach
+  void found() throws Exception {
     new Founding(
             home.resolve("1"),
             home.resolve("credentials"),
