@@ -371,7 +371,8 @@ public final class Peer {
   }
 
   /**
-   * Whether it is unfit to be a witness. A mate is after seconds of being late. A new list is work for the whole site, which need not come while other roles move.
+   * Whether it is unfit to be a witness. A mate is after seconds of being late. A new list is work
+   * for the whole site, which need not come while other roles move.
    */
   public boolean trails() {
     return local ? self.now() < trailsUntil : lags();

@@ -32,7 +32,6 @@ final class Latecomers {
   private final Timing timing;
   private final AwakeClock clock;
   private final Tempo tempo;
-  private final MemberLists lists;
   private final Map<RunId, Reporter> reporters;
 
   /**
@@ -55,7 +54,6 @@ final class Latecomers {
     this.timing = timing;
     this.clock = clock;
     this.tempo = tempo;
-    this.lists = lists;
     this.reporters = reporters;
     stragglers =
         new Stragglers(
@@ -122,7 +120,8 @@ final class Latecomers {
     while (!freshProbes.isEmpty() && clock.reached(freshProbes.element().at + lagMillis)) {
       Set<RunId> missed = lacking(freshProbes.remove());
       // Its roles may be what swamps a server. It finds that out itself, and gives them up.
-      missed.removeIf(run -> reporters.get(run) instanceof Reporter it && it.mate.isSwamped() && !it.mate.lags());
+      missed.removeIf(run ->
+          reporters.get(run) instanceof Reporter it && it.mate.isSwamped() && !it.mate.lags());
       stragglers.probed(missed, clock.awake());
     }
   }
