@@ -1,5 +1,7 @@
 # A quarter of the fleet was not ready
 
+**Status:** followed by [Leases and WAN links on noisy hosts](leases-and-links-on-noisy-hosts.md), which races the rules that this entry proposes.
+
 ## The problem
 
 In [the trial at full size](where-the-time-goes.md), a median of 82 of 320 servers failed `/ready` at any moment, though the machines were 28% idle. Sites logged 143 changes of their WAN link in 630 s.
@@ -72,7 +74,7 @@ After a burst the rules differ. One server lost 30% of its time for 4 s. Its med
 
 ## What we propose
 
-None of this is built. Each part changes whom a site waits for, and needs a run on separate machines, since the simulator has no merges that fill a server's cores.
+None of this was built then. Each part changes whom a site waits for, and needs a run on separate machines, since the simulator has no merges that fill a server's cores.
 
 1. **A lease follows only what the site sees.** A server that is late or straggles loses it, and one that merely says that it lags keeps it. The choice of witnesses relies on a lagging mate being named late, so it must then ask `Peer.lags` itself. Lossy servers have to be measured again.
 2. **Then `/ready` follows the lease.** A server is slow when it has gone without one for most of each of three seconds, since that is when its clients wait. Sites of one or two keep today's test, because they name no laggard. This must not come before the first step.

@@ -48,8 +48,8 @@ A wrong verdict costs bandwidth or a change of roles. No promise rests on it, so
 | Parent, root, a site's WAN link (`ParentChoice`) | Its subtree | Lags, has a slow disk, or is silent for 100 ms. |
 | Far end of another site's WAN link | Its mates | The same, or hears under half of its members for 70 ms. |
 | Gatherer (`Gathering`) | Its site | Lags, has a slow disk, or is silent for 60 ms. A mate that lags no longer counts in who hears most. |
-| Read lease (`Latecomers`) | Its site's writes | Is late, straggles or lags, as before. |
-| Witness (`WitnessChoice`) | One server's reads and writes | Has been named late for 3 s, which includes lagging. It is passed over for 30 s. A slow mate still comes before a server beyond the WAN. |
+| Read lease (`Latecomers`) | Its site's writes | Is late or straggles. One that lags [is found sooner](leases-and-links-on-noisy-hosts.md#leases). |
+| Witness (`WitnessChoice`) | One server's reads and writes | Has been named late for 3 s. It is passed over for 30 s. A slow mate still comes before a server beyond the WAN. |
 | A place in the owner's wave (`ClusterCatchUp`) | Conditional writes everywhere | Is quiet. [Lagging is not enough](bugs/conditional-writes-wait-for-a-lossy-leaf.md). |
 | Remote witness, deputy, detour | A site's writes | They follow the tree's links and the members. |
 | Owner (`Owner`, `OwnerSearch`) | Conditional writes everywhere | Lags or has a slow disk, while some voter is fit. It resigns, and the others also stop asking it. |

@@ -8,4 +8,6 @@
 
 **Fix.** A naming does not count while the server itself says that it lags. The same steps now take 10.5 and 11.0 s.
 
-**Test.** `ReadSiteTest.aStarvedServerIsSlowForOnlyTenGoodSecondsMore`.
+[Later](../leases-and-links-on-noisy-hosts.md), a site stopped naming a server late only because it says that it lags.
+
+**Test.** `ReadSiteTest.aServerThatWasStarvedHasItsLeaseAndIsReadyWhileItStillSaysThatItLags`.

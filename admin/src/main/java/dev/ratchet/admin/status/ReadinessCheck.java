@@ -32,7 +32,7 @@ public final class ReadinessCheck {
   /** A server that was alone needs a moment to learn how much it has missed. */
   private static final int CALM_SAMPLES = 3;
 
-  /** A server that lags for a moment is called slow for ten seconds, and keeps its clients. */
+  /** A server that is slow for no longer than this keeps its clients. */
   private static final int SAMPLES_OF_A_SLOW_SPELL = 60;
 
   private final Relief relief;
