@@ -61,7 +61,7 @@ final class Latecomers {
             run ->
                 reporters.get(run) instanceof Reporter it
                     && lists.members().contains(it.mate.address()),
-            run -> reporters.get(run) instanceof Reporter it && it.mate.lags());
+            run -> reporters.get(run) instanceof Reporter it && it.mate.stillLags());
   }
 
   /** The reporters may have changed. */

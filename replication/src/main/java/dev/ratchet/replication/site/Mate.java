@@ -74,6 +74,11 @@ final class Mate {
     return peer != null && peer.lags();
   }
 
+  /** Whether it lags, and has lost time in the last second too. */
+  boolean stillLags() {
+    return peer != null && peer.lags() && peer.losesTime();
+  }
+
   boolean stallsOften() {
     return peer != null && peer.stallsOften();
   }

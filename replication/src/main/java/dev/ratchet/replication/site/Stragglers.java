@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
  * Finds the servers that lag behind a quorum second after second, and far more often than the rest,
  * though perhaps never for long. Each would set the pace of every write of its site.
  *
- * <p>A server that says it lags is found at once, but only if it misses more often than all the fit
- * members together. Otherwise its clients would wait, and the site's writes gain little. See
+ * <p>One that says it still lags is found at once, but only if it misses more often than all the
+ * fit members together. Otherwise its clients would wait, and the site's writes gain little. See
  * journal/leases-and-links-on-noisy-hosts.md.
  */
 final class Stragglers {
