@@ -355,13 +355,13 @@ public final class Replica {
       reverts.comparePresence();
       if (self.isServing()) {
         gate.openPort();
-        pauses.advance();
         pools.advance(witnesses.listCounts() && self.disk().hasRoom());
         voters.advance();
         owner.advance(witnesses.isInReach() && self.disk().hasRoom() && !site.lacksQuorum());
       } else if (self.ending() == null) {
         gate.advance();
       }
+      pauses.advance();
       wards.advance();
       site.advance(gate.hasAnswers());
       sessions.advance();

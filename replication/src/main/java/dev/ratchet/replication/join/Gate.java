@@ -194,7 +194,8 @@ public final class Gate {
     if (!witnesses.listCounts()
         || applier.confirmedUsn() < needed
         || applier.appliedUsn() < needed
-        || !log.hasBegun()) {
+        || !log.hasBegun()
+        || !PauseCheck.mayServe(self, log.ledger())) {
       return;
     }
     if (!isFresh(freshAt)) {

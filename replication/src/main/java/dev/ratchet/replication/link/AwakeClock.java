@@ -8,7 +8,7 @@ import dev.ratchet.replication.identity.LocalRun;
  * the second, which counts a pause that either of the host's clocks shows.
  */
 public final class AwakeClock {
-  /** About the least time in which another run can start at this address, and save a write. */
+  /** A site's only member takes a shorter pause for a stall, and so waits this long at a start. */
   public static final long SLEEP_MILLIS = 1000;
 
   /** Rounding makes the two clocks differ by this much. They are slewed alike. */

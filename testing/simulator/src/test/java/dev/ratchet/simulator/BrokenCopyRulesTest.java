@@ -41,6 +41,16 @@ class BrokenCopyRulesTest extends BrokenRules {
             "a site's only member asks again after a pause",
             ReadsMoveForward.NAME,
             "LostRunHistoriesTest.aLoneServerThatIsResumedUnderItsOldTokenAnswersOnlyOnceItHasAsked",
-            new Patch("PauseCheck", "peers.clock().hasSlept()", "false")));
+            new Patch("PauseCheck", "peers.clock().hasSlept()", "false")),
+        rule(
+            "also after a pause at its gate",
+            ReadsMoveForward.NAME,
+            "LostRunHistoriesTest.aLoneServerThatIsResumedAtItsGateAsksAgainToo",
+            new Patch("PauseCheck", "slept |=", "slept =")),
+        rule(
+            "its start takes longer than any pause that it lets pass",
+            ReadsMoveForward.NAME,
+            "LostRunHistoriesTest.noStartIsQuickEnoughForALoneServerToSleepThrough",
+            new Patch("PauseCheck", "return !isOnlyMember(self, ledger)", "return true")));
   }
 }

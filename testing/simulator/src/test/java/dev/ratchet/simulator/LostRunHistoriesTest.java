@@ -62,9 +62,35 @@ class LostRunHistoriesTest {
     story.until(story.server("E")::serving);
     Fact write = story.save("E");
     story.seconds(1);
+    requireSilenceOnceResumed(story, snapshot, write);
+  }
 
+  @Test
+  void noStartIsQuickEnoughForALoneServerToSleepThrough() {
+    Story story = withClinic();
+    story.warm("E");
+    MemorySnapshot snapshot = story.server("E").snapshotMemory(Integer.MAX_VALUE);
+    story.restart("E");
+    story.until(story.server("E")::serving);
+    requireSilenceOnceResumed(story, snapshot, story.save("E"));
+  }
+
+  @Test
+  void aLoneServerThatIsResumedAtItsGateAsksAgainToo() {
+    Story story = withClinic();
+    story.restart("E");
+    story.seconds(0.9);
+    assertThat(story.server("E").serving()).isFalse();
+    MemorySnapshot snapshot = story.server("E").snapshotMemory(Integer.MAX_VALUE);
+    story.restart("E");
+    story.until(story.server("E")::serving);
+    requireSilenceOnceResumed(story, snapshot, story.save("E"));
+  }
+
+  private static void requireSilenceOnceResumed(Story story, MemorySnapshot snapshot, Fact write) {
     story.network("ABCD");
     story.server("E").resumeUnseen(snapshot);
+    story.until(story.server("E")::serving);
     SimRequest read = story.cluster.readAll(story.server("E"));
     story.seconds(10);
     if (read.succeeded()) {
