@@ -452,6 +452,10 @@ class MemberHistoriesTest {
     story.until(() -> story.members("C").equals("C"));
     Fact write = story.save("C");
     story.revert("C", snapshot);
+    // A site's only member would otherwise open on the turn at which it is a second old.
+    story.server("C").pause();
+    story.seconds(1);
+    story.server("C").resume();
     story.server("C").setApplyRate(20);
     story.seconds(0.2);
     story.server("A").setRoom(Room.PLENTY);
