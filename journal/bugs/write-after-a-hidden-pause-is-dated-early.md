@@ -27,11 +27,13 @@ Its own clock is 5 s ahead of what it is told. That is also what it sees when it
 It has three choices, and each is wrong in one of the two histories. Its peer's time dates writes early after a pause. Its own dates them late if its clock is fast, and they then beat later writes. And if it refused writes, the paused peer would have to as well, so one wrong clock would stop a pair.
 Its journal's last date plus its uptime would prove the pause in those two seeds. But that date may come from a run that had a fast clock and no cluster time, and it proves nothing about the time while the server was off.
 
-Seed 7601102 of commit bf57c0ce is the same, in a server that had run for 7 s. It had last asked for the time before it knew the voters, 15 ms after the cluster was founded, so its time came from its site's clocks alone.
+Seed 7601102 of commit bf57c0ce looked the same, in a server that had run for 7 s. It had last asked for the time before it knew the voters, 15 ms after the cluster was founded, so its time came from its site's clocks alone.
 Within a second one peer died and the other was cut off, and that one then missed a pause of 2 s. After the heal only it held a measured time, and such a time replaces one that no voters stand behind.
-Measuring again when the voters change might close this one shape. We have not tried it, since a server that joins a running cluster gets a measured time from its first peer.
+That was a bug and no limit. The server held the readings of the voters' clocks all along, but measured only when a new reading came, up to 2 s later. One without a measured time now also measures when the voters change, which takes no message.
+A new server's gate needs most voters, and each link begins with a reading. So it has measured by the time it serves, unless their clocks disagree.
+Keeping an unmeasured time while a voter's clock agrees with it was weighed, and not built: a site that starts on fast clocks would then carry the whole cluster with it.
 
 The checker used to excuse every write of a paused server until the cluster had settled. It now does so only if a peer that synced the write was behind or lacked the time.
 For a while it excused such a write on any server, so that both seeds passed. A second model took that back: the guarantees excuse no early date after a pause, and the old checker did not excuse the server that starts. Both seeds still fail, and stand for this limit.
 
-**Tests.** `ClockHistoriesTest.noWriteThatAHiddenPauseHasDatedEarlyIsAcknowledged` and `norIsOneOfASiteThatWasPausedAsAWhole`, which `BrokenSilenceRulesTest` shows to fail without their rules. And `aServerThatStartsWithOnlyAPausedOneToAskTakesItsTime`, which expects the check to fail, for the limit.
+**Tests.** `ClockHistoriesTest.noWriteThatAHiddenPauseHasDatedEarlyIsAcknowledged` and `norIsOneOfASiteThatWasPausedAsAWhole`, which `BrokenSilenceRulesTest` shows to fail without their rules. So does `aNewClustersServerDoesNotTakeTheTimeOfAPausedOne`. And `aServerThatStartsWithOnlyAPausedOneToAskTakesItsTime`, which expects the check to fail, for the limit.

@@ -124,6 +124,11 @@ public final class ClusterClock {
     return time != null;
   }
 
+  /** Whether voters stand behind the time. */
+  public boolean isMeasured() {
+    return serial > 0;
+  }
+
   /** What to tell a peer, unless the time is not known. */
   public @Nullable Held held(long now) {
     ClockReading bounds = current(now);

@@ -20,6 +20,7 @@ final class ClockCheck {
   private final ClusterClock clock;
   private long askAt;
   private long askedAfterLeaps;
+  private long measuredUnder;
   private boolean heard;
   private boolean reportedWrong;
   private boolean reportedUnknown;
@@ -34,8 +35,10 @@ final class ClockCheck {
   /** A pause that the uptime hid has put every reading out. */
   void advance() {
     long now = clock.steadyMillis();
-    if (heard) {
+    // Safety rule: one-time. A new server hears the clocks before it knows whose count.
+    if (heard || (!clock.isMeasured() && measuredUnder != ledger.electorate().revision())) {
       heard = false;
+      measuredUnder = ledger.electorate().revision();
       measure(now);
     }
     if (self.now() >= askAt || peers.clock().hasThawed() || clock.leaps() > askedAfterLeaps) {

@@ -40,6 +40,11 @@ class BrokenSilenceRulesTest extends BrokenRules {
             new Patch("ClusterClock", "|| !goesBack(median, now)", "|| true"),
             new Patch("ClusterClock", "time = stays ? mine", "time = false ? mine")),
         rule(
+            "a server measures the time as soon as it knows the voters",
+            DatesAreRight.NAME,
+            "ClockHistoriesTest.aNewClustersServerDoesNotTakeTheTimeOfAPausedOne",
+            new Patch("ClockCheck", "!clock.isMeasured()", "false")),
+        rule(
             "a confirmation shows a hidden pause",
             DatesAreRight.NAME,
             "ClockHistoriesTest.noWriteThatAHiddenPauseHasDatedEarlyIsAcknowledged",

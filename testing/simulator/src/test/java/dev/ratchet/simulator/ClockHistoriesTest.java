@@ -168,6 +168,26 @@ class ClockHistoriesTest {
   }
 
   @Test
+  void aNewClustersServerDoesNotTakeTheTimeOfAPausedOne() {
+    for (String roles : List.of("ABC", "ACB", "BAC", "BCA", "CAB", "CBA")) {
+      Story story = Story.unstarted(3);
+      story.cluster.world.machines().forEach(Machine::start);
+      story.until(() -> story.cluster.world.machines().stream().allMatch(Machine::serving));
+      story.seconds(0.2);
+      story.server(roles.substring(2)).crash();
+      story.network("A B C");
+      Machine paused = story.server(roles.substring(1, 2));
+      paused.pause();
+      story.seconds(3);
+      paused.resumeHidden(false);
+      story.seconds(3);
+      story.network("ABC");
+      story.seconds(5);
+      assertIsRight(story, roles.substring(0, 1));
+    }
+  }
+
+  @Test
   void twoSitesThatGoByTheirOwnClocksBothSave() {
     Story story = sitesWithTimesOfTheirOwn();
     for (int turn = 0; turn < 5; turn++) {
