@@ -155,6 +155,7 @@ class BackupTest {
       own.lab().start(List.of("s2"));
 
       own.awaitLog("s2", "not part of that restore");
+      own.awaitStatus("A snapshot from before 2", "the whole directory was restored");
       own.modify("s0", People.add("next")).ok();
       assertThat(own.values("s0", "(uid=*)", "uid")).containsExactlyInAnyOrder("kept", "next");
       own.lab("kill", "s2").ok();

@@ -107,6 +107,12 @@ class GuardsTest {
   }
 
   @Test
+  void theStatusCountsNoClosedServerAsServing() throws IOException {
+    cluster.lab().kill(List.of("s0", "s1"));
+    cluster.awaitStatus("its LDAP port is closed", " closed  ", "0 of 3 serving");
+  }
+
+  @Test
   void aServerOpenedForReadsWithoutItsSiteGivesNoBackup() throws IOException {
     cluster.lab().kill(List.of("s0", "s1"));
     cluster.awaitStatus("run: ratchet remove s0 s1");

@@ -6,8 +6,12 @@ package dev.ratchet.admin.api;
  * @param lastBackupMillis when {@code ratchet backup} last finished one that lacked no site
  * @param revertsNeedSecretBeforeMillis a snapshot from before then needs the secret copied to it
  * @param clonesNeedSecretBeforeMillis the same for a clone of a snapshot
+ * @param restoredMillis the last whole restore or fork, by the clock of its host
  */
 public record Safeguards(
-    long lastBackupMillis, long revertsNeedSecretBeforeMillis, long clonesNeedSecretBeforeMillis) {
-  public static final Safeguards NONE = new Safeguards(0, 0, 0);
+    long lastBackupMillis,
+    long revertsNeedSecretBeforeMillis,
+    long clonesNeedSecretBeforeMillis,
+    long restoredMillis) {
+  public static final Safeguards NONE = new Safeguards(0, 0, 0, 0);
 }

@@ -145,7 +145,12 @@ public record ServerReport(
         && !reach.behind()
         && !reach.refusesWrites()
         && !hasFullDisk()
-        && !alarms.contains(PORT_CLOSED);
+        && !closed();
+  }
+
+  /** Whether it is past its gate, and has closed its LDAP port again. */
+  public boolean closed() {
+    return serving() && alarms.contains(PORT_CLOSED);
   }
 
   /** Whether it passes {@code /ready}. An older server tells only some of the obstacles. */

@@ -3,6 +3,7 @@ package dev.ratchet.admin.status;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Safeguards;
 import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.identity.WholeRestore;
 import dev.ratchet.server.SecretHolders;
 
 /** The {@link Safeguards}, which replicate as marks, so that no revert forgets them. */
@@ -13,7 +14,8 @@ public record SafeguardMarks(Replicas replicas) {
       return new Safeguards(
           replica.ledger().roster().marks().get(backup()),
           holders.revertsNeedSecretBefore(),
-          holders.clonesNeedSecretBefore());
+          holders.clonesNeedSecretBefore(),
+          WholeRestore.lastMillis(replica.ledger()));
     });
   }
 

@@ -70,10 +70,16 @@ final class StatusText {
         has.lastBackupMillis() == 0
             ? ""
             : "Last good backup: %s.\n".formatted(time(has.lastBackupMillis()));
-    if (has.revertsNeedSecretBeforeMillis() > 0) {
+    if (has.restoredMillis() > 0) {
+      text +=
+          "A snapshot from before %s stays closed, since the whole directory was restored or forked then.\n"
+              .formatted(time(has.restoredMillis()));
+    }
+    if (has.revertsNeedSecretBeforeMillis() > has.restoredMillis()) {
       text += needsSecret("A snapshot", has.revertsNeedSecretBeforeMillis());
     }
-    if (has.clonesNeedSecretBeforeMillis() > has.revertsNeedSecretBeforeMillis()) {
+    if (has.clonesNeedSecretBeforeMillis()
+        > Math.max(has.revertsNeedSecretBeforeMillis(), has.restoredMillis())) {
       text += needsSecret("A clone of a snapshot", has.clonesNeedSecretBeforeMillis());
     }
     return text;
@@ -144,7 +150,7 @@ final class StatusText {
     }
     return List.of(
         r.server().name(),
-        r.state(),
+        r.closed() ? "closed" : r.state(),
         Wording.number(r.lagChanges()),
         r.witnesses().isEmpty() ? "-" : named(r.witnesses()),
         Wording.number(r.idsInReserve()),
@@ -154,7 +160,7 @@ final class StatusText {
   }
 
   private static String serving(List<ServerReport> servers) {
-    return servers.stream().filter(ServerReport::serving).count()
+    return servers.stream().filter(report -> report.serving() && !report.closed()).count()
         + " of "
         + servers.size()
         + " serving";

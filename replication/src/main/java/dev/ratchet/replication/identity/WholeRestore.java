@@ -6,6 +6,7 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.ledger.Claims;
 import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.ledger.Marks;
 import dev.ratchet.replication.ledger.PoolRange;
 import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.record.Batch;
@@ -32,7 +33,14 @@ public final class WholeRestore {
   /** An epoch's number is above that of its backup, by enough to tell it from its rivals. */
   private static final int RANDOM_BITS = 48;
 
+  private static final String BEGAN = "began epoch ";
+
   private WholeRestore() {}
+
+  /** When the last one was made, or 0 if none was, or it left no date. */
+  public static long lastMillis(Ledger ledger) {
+    return ledger.roster().marks().get(BEGAN + ledger.epoch());
+  }
 
   /** For a host that knows no more than the backup does. */
   public static void begin(
@@ -92,7 +100,11 @@ public final class WholeRestore {
     // The epoch goes last, since it forgets the servers that are let back.
     List<Control> records =
         Stream.<Control>concat(
-                readmissions.stream(), Stream.of(new Control.Upgrade(Format.NEWEST), epoch))
+                readmissions.stream(),
+                Stream.of(
+                    new Control.Upgrade(Format.NEWEST),
+                    Marks.record(BEGAN + number, timeMillis),
+                    epoch))
             .toList();
     append(disk, ledger, records, timeMillis, origin.get());
     disk.saveIdentity(Identity.founding());

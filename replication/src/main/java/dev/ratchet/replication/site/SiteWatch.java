@@ -114,13 +114,17 @@ final class SiteWatch {
           + ": it holds writes that the lost servers of its site may have saved, and cannot return them before"
           + " another server has a copy. Start or reconnect one, or run: ratchet open-for-reads";
     }
-    return unheard.isEmpty()
-        ? state + ": its site has no roster yet. Start or reconnect most of the voters."
+    if (unheard.isEmpty()) {
+      return state + ": its site has no roster yet. Start or reconnect most of the voters.";
+    }
+    List<String> silent = unheard.stream().filter(mate -> !peers.isInReach(mate)).toList();
+    return silent.isEmpty()
+        ? state + ": too few of its site serve. It waits for " + String.join(", ", unheard) + "."
         : state
             + ": it reaches too few of its site. Start or reconnect "
-            + String.join(", ", unheard)
+            + String.join(", ", silent)
             + ". If they have stopped for good, run: ratchet remove "
-            + String.join(" ", unheard);
+            + String.join(" ", silent);
   }
 
   List<String> missing() {

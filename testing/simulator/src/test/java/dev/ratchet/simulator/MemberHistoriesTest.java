@@ -28,6 +28,16 @@ class MemberHistoriesTest {
   }
 
   @Test
+  void aMateAtItsGateIsNotOfferedForRemoval() {
+    Story story = rested(Story.of(3));
+    story.server("C").crash();
+    story.revert("B", story.snapshot("B"));
+
+    assertThat(story.staysAtGate("B")).isTrue();
+    assertThat(story.status("A").inSite().refusal()).endsWith("ratchet remove s2");
+  }
+
+  @Test
   void theSmallSideOfASplitRefusesAndNamesTheCommand() {
     Story story = rested(Story.of(5));
     story.warm("E");
