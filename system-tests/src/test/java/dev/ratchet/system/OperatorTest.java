@@ -159,7 +159,9 @@ class OperatorTest {
     cluster.lab().start(List.of("extra"));
     cluster.awaitLog("extra", "ratchet readmit");
     cluster.ratchet("readmit", "s1").failsWith("was removed");
-    cluster.ratchet("readmit", "extra").ok();
+    // The lab has one host, and only this server of it is removed.
+    cluster.ratchet("remove", LabServer.HOST).failsWith("several servers");
+    cluster.ratchet("readmit", LabServer.HOST).ok();
     cluster.awaitServing("extra");
     cluster.lab("kill", "extra").ok();
     eventually(() -> cluster.ratchet("remove", "extra").ok());

@@ -30,12 +30,14 @@ public record ClusterReport(
   public record Finding(String kind, List<String> servers, String text) {}
 
   public ServerReport server(String nameOrAddress) {
+    if (isReadOnly(nameOrAddress)) {
+      throw new IllegalArgumentException(
+          nameOrAddress + " is a read-only server; see 'ratchet read-only --help'");
+    }
     return Member.called(nameOrAddress, servers, ServerReport::server)
         .orElseThrow(() ->
             new IllegalArgumentException(
-                isReadOnly(nameOrAddress)
-                    ? nameOrAddress + " is a read-only server; see 'ratchet read-only --help'"
-                    : "the cluster has no server '" + nameOrAddress + "'; see 'ratchet status'"));
+                "the cluster has no server '" + nameOrAddress + "'; see 'ratchet status'"));
   }
 
   public boolean isReadOnly(String nameOrAddress) {
@@ -44,13 +46,16 @@ public record ClusterReport(
 
   /** A read-only server chooses its own name, so a full server's comes first. */
   public List<ReadOnlyReport> readOnlyAmong(List<String> names) {
-    List<String> others =
+    List<Member> full = servers.stream().map(ServerReport::server).toList();
+    List<Member> all =
+        Stream.concat(full.stream(), readOnly.stream().map(ReadOnlyReport::server)).toList();
+    List<Member> called =
         names.stream()
-            .filter(name -> servers.stream().noneMatch(full -> full.server().isCalled(name)))
+            .map(name -> Member.allCalled(name, all, member -> member))
+            .filter(members -> members.stream().noneMatch(full::contains))
+            .flatMap(List::stream)
             .toList();
-    return readOnly.stream()
-        .filter(report -> others.stream().anyMatch(report.server()::isCalled))
-        .toList();
+    return readOnly.stream().filter(report -> called.contains(report.server())).toList();
   }
 
   public List<String> withoutReadOnly(List<String> names) {

@@ -29,11 +29,18 @@ public record Member(String name, String address, String site, String ldapUrl, S
         values.getOrDefault("admin", ""));
   }
 
-  /** The one of these with that name or address. A name that several have is refused. */
+  /** Those with that name or address, or if there are none, those on that host. */
+  public static <T> List<T> allCalled(String word, List<T> all, Function<T, Member> member) {
+    List<T> exact = all.stream().filter(each -> member.apply(each).isCalled(word)).toList();
+    return exact.isEmpty() && !word.isEmpty()
+        ? all.stream().filter(each -> member.apply(each).host().equalsIgnoreCase(word)).toList()
+        : exact;
+  }
+
+  /** The one of {@link #allCalled}. A word that fits several is refused. */
   public static <T> Optional<T> called(
       String nameOrAddress, List<T> all, Function<T, Member> member) {
-    List<T> called =
-        all.stream().filter(each -> member.apply(each).isCalled(nameOrAddress)).toList();
+    List<T> called = allCalled(nameOrAddress, all, member);
     if (called.size() > 1) {
       throw new IllegalArgumentException(
           "several servers are called '%s', as clones may be; give one of their addresses: %s"

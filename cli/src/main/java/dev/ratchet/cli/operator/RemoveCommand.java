@@ -7,10 +7,10 @@ import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.cli.connect.OneServer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,14 +60,17 @@ public final class RemoveCommand implements Callable<Integer> {
 
   /** Leaves out those that an earlier command removed. It may not have finished its rotation. */
   private List<String> stillToRemove(ClusterReport cluster) throws IOException {
-    Predicate<String> listed =
-        name -> cluster.servers().stream().anyMatch(report -> report.server().isCalled(name));
-    if (names.stream().allMatch(listed)) {
+    List<Member> listed = cluster.servers().stream().map(ServerReport::server).toList();
+    if (names.stream().allMatch(name -> listed.stream().anyMatch(it -> it.isCalled(name)))) {
       return names;
     }
-    List<Member> removed = via.connect().get("removed", Removed.class).members();
+    List<Member> known = new ArrayList<>(listed);
+    known.addAll(via.connect().get("removed", Removed.class).members());
     return names.stream()
-        .filter(listed.or(name -> removed.stream().noneMatch(member -> member.isCalled(name))))
+        .filter(name -> {
+          List<Member> called = Member.allCalled(name, known, member -> member);
+          return called.isEmpty() || called.stream().anyMatch(listed::contains);
+        })
         .toList();
   }
 }
