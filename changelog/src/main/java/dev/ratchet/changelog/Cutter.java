@@ -362,7 +362,8 @@ final class Cutter {
     }
     for (long id : below) {
       carry(id, nowMillis);
-      if (places.has(id) && places.isAtOrBelow(id, renamed)) {
+      // The copy may have values that name an entry which it is yet to get.
+      if (places.isAtOrBelow(id, renamed)) {
         moved.add(id);
       }
     }
