@@ -206,6 +206,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Fair shares of connections](fair-shares-of-connections.md)
 - [Feeding accounts that time closes](feeding-accounts-that-time-closes.md)
 - [Numbers that mean one change on every server](numbering-the-changes.md)
+- [When the change log stops a reader](stopping-a-reader.md)
 - [What a server spends beyond its cache](reads-beyond-the-cache.md)
 
 ## Security
