@@ -67,6 +67,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Running beside one release](one-release-back.md)
 - [Holders that lag](holders-that-lag.md)
 - [A quarter of the fleet was not ready](a-quarter-not-ready.md)
+- [Leases and WAN links on noisy hosts](leases-and-links-on-noisy-hosts.md)
 - [Disks from before a `reopen`](reopened-histories.md)
 - [A panel grants short leases](a-panel-grants-short-leases.md)
 - [Writes during a heal](writes-during-a-heal.md)
