@@ -197,6 +197,19 @@ def change_not_listed(record: Record) -> None:
     op.seen["rows"] = [dn for dn in op.seen["rows"] if dn != op.seen["due"][0]]
 
 
+@caught_by(searches.one_change_a_number)
+def number_given_twice(record: Record) -> None:
+    for digest in "ab":
+        seen = {"due": ["1"], "sums": {"1": digest}}
+        _follow(record, _sent(record, "badge")[0], kind="change-log", seen=seen)
+
+
+@caught_by(searches.one_change_a_number)
+def number_left_out(record: Record) -> None:
+    seen = {"due": ["1", "2"], "sums": {"2": "a"}}
+    _follow(record, _sent(record, "badge")[0], kind="change-log", seen=seen)
+
+
 @caught_by(searches.feed_exact)
 def delete_not_fed(record: Record) -> None:
     _follow(

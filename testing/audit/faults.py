@@ -11,10 +11,12 @@ import power
 import sickness
 from archived import Archived
 from backlogs import Backlogs
+from changelog import ChangeLog
 from client import Client
 from clocks import Clocks
 from damage import Damage
 from moves import KEEP_TOKEN_OR_NOT
+from operators import Operators
 from record import WAITING, Op
 from site_losses import SiteLosses
 from sites import Sites
@@ -30,8 +32,10 @@ DISK_FULL = "the disk has less than min-free-space"
 class Faults(
     Archived,
     Backlogs,
+    ChangeLog,
     Clocks,
     Damage,
+    Operators,
     power.Power,
     sickness.Sickness,
     SiteLosses,
@@ -436,4 +440,6 @@ if sickness.CAN_HANG:
     LATER["hung-disks"] = Faults.hung_disks
     LATER["hung-fetches"] = Faults.hung_fetches
 LATER["archive-under-reverts"] = Faults.archive_under_reverts
+LATER["disabled-operator"] = Faults.disabled_operator
+LATER["change-log"] = Faults.change_log
 ALL |= LATER

@@ -46,6 +46,7 @@ PROMISES = {
         searches.whole_walks,
         searches.syncs_miss_nothing,
         searches.feed_exact,
+        searches.one_change_a_number,
         searches.tides_whole,
         searches.no_entry_twice,
         searches.secrets_hidden,

@@ -3,6 +3,7 @@
 from collections import Counter
 
 from checks.history import History, Verdict
+from record import Op
 from roster import Roster, as_filter, took_effect
 
 
@@ -63,6 +64,22 @@ def feed_exact(history: History) -> Verdict:
             f"after a refresh from {op.server}, [ID, due, held]: {op.seen['wrong']}"
         )
         verdict.expect(not op.seen["wrong"], problem, op.line)
+    return verdict
+
+
+def one_change_a_number(history: History) -> Verdict:
+    """The change log has each number that was given out, always with the same record."""
+    verdict = Verdict()
+    first: dict[str, Op] = {}
+    for op in (op for op in history.record.ops if op.kind == "change-log" and op.ok):
+        sums = op.seen["sums"]
+        problem = f"{op.value} on {op.server} has a gap, or is out of order"
+        verdict.expect(list(sums) == op.seen["due"], problem, op.line)
+        for number, digest in sums.items():
+            earlier = first.setdefault(number, op)
+            problem = f"change {number} differs on {earlier.server} and {op.server}"
+            same = earlier.seen["sums"][number] == digest
+            verdict.expect(same, problem, earlier.line, op.line)
     return verdict
 
 
