@@ -1,6 +1,6 @@
 # The change log kept a name that it had told early
 
-**Found by** the final check of 0.8.0, on real servers. No release had it.
+**Found by** [the final check](../final-check-of-0.8.0.md), on real servers. No release had it.
 
 **How it showed.** After a partition with a backlog of 110,000 changes, a copy that was made from the log had three values of `member` and `manager` that no server had. Each named an entry by a DN that it never had. No fault is needed, only a backlog of several cuts.
 

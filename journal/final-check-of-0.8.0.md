@@ -1,0 +1,64 @@
+# The final check of 0.8.0
+
+A model that had written none of the code listed the promises, recorded clients on commit `28bb17a7` while real servers failed, and held the record against each promise.
+No acknowledged write was lost, no ID was repeated, and all servers converged. One promise was broken: [the change log kept a name that it had told early](bugs/change-log-keeps-a-name-that-it-told-early.md). That is fixed.
+
+## What was played
+
+Each server had an ext4 file system of its own, which a power cut shut down with no flush. An archive ran throughout, and a quarter to two fifths of the connections used StartTLS.
+
+| Run | Requests | Faults |
+|---|---|---|
+| Two sites of three, and a read-only server | 12,243 | 3 power cuts (one of all servers), 4 cuts, 2 reverts, a site's revert, a clone, 2 hung disks, a starved server, a freeze, a kill of the archive |
+| Two sites of three | 140,353 | A cut with a backlog of 110,000 changes that crossed as layers, with a kill in the heal; a server that fell far behind; a revert |
+| Three sites, 5 ms apart, that upgraded fast hashes | 3,158 | A crash of all, a kill, 2 cuts, a revert, a revert that nothing detects, a hung disk, a starved server |
+
+Each run ended in the same way. Up to six moments from within its faults were exported from the archive. Then every disk went back under its token, and the directory was restored from the archive, once to such a moment.
+
+## The promises
+
+A count is of single judgements, such as one value in one answer. The checks were shown 27 kinds of forged record, and caught each.
+
+| Promise | Judged | Broken |
+|---|---|---|
+| Saved: a write survives, a refused one never shows, and none shows in part | 19,448 | 0 |
+| Converged, in 30 s at worst | 229,511 | 0 |
+| Unique | 1,697 | 0 |
+| Re-identified | 5,155 | 0 |
+| Forward only, in a site, a session and a connection | 42,068 | 0 |
+| Counters, swaps and unique values are exact | 363 | 0 |
+| Plain and conditional writes of one number fit one order, and each site reads in it | 33,082 | 0 |
+| Searches, feeds and polls are exact | 216,592 | 0 |
+| A one-time code works once, and guesses lock | 104 | 0 |
+| The history and the audit log have each write | 269 | 0 |
+| A password in clear text is stored as Argon2id. Another 105 sign-ins count under the first and fifth rows. | 52 | 0 |
+| An undo that exits 0 leaves what the others wrote, and nothing of the job. Five of seven exited 0. | 339 | 0 |
+| A disabled operator's ticket and password are refused | 36 | 0 |
+| A sound operator is let in, but not beyond the role | 56 | 0 |
+| Each audited read and each refused command has a line | 842 | 0 |
+| A moment from the archive has the writes before it and none after, within 10 ms | 15,073 | 0 |
+| After a restore of every disk, the archive keeps all ports closed | 1,203 | 0 |
+| A restore from the archive has every entry, and repeats no ID | 45,955 | 0 |
+| A number of the change log means one change on every server, with no gaps | 178,971 | 0 |
+| The log's records give an exact copy | 58,098 | **3** |
+| A number stops working after a restore, and only then | 1,783 | 0 |
+
+None of those runs happened to ask a just-reverted server about an operator. So a fourth kept such a server closed twice, with one mate in reach. It refused all 18 tries of disabled operators, and broke no other promise.
+
+## Reports that were no bugs
+
+- In a cut, a code worked on both sides once, and two lockouts were miscounted. [Limits](../docs/limits.md#security) has both.
+- The check that a cut-off site goes on saving reported 17 refusals. Thirteen were busy (51) for a session that had been in the other site, which the guarantees promise, so the check was wrong. Four were unavailable (52) from a server that the overloaded host had frozen.
+- One restored server had three entries too many. The model had added them by hand during the comparison.
+
+## What stays
+
+[The audit](../docs/audit.md) has two more faults: `change-log` and `disabled-operator`.
+
+## Not checked
+
+- **Rates and waits.** Up to seven servers and all clients shared four cores of an overloaded machine. Only the 60 s to converge and the 10 s for a read were judged. The small counts above come from that.
+- **The order of a plain write and a later conditional one near a partition,** where the guarantees allow either. That excused 4,577 pairs.
+- **Audit lines in a power cut or a revert,** since the log lay on another disk.
+- Read rules, also in the change log. Undoing an undo, `recover`, an encrypted archive, and one that acts as a person. `remove`, `reopen` and the secret's rotation.
+- Upgrades, wrong clocks, memory snapshots, damage, full disks, SASL, the help desk's page, and scale.
