@@ -12,7 +12,7 @@ The commit "Race rules for the leases and WAN links of servers that lag" has the
 
 ## Leases
 
-**A server that says it lags keeps its lease, unless its site sees it miss more probes in a second than all the fit members together.** It then counts as a [straggler](stragglers.md) at once, until three good seconds have passed. The rules for late servers and other stragglers are unchanged.
+**A server that says it lags keeps its lease, unless in one second it loses over 5% of its time and its site sees it miss more probes than all the fit members together.** It then counts as a [straggler](stragglers.md) at once, until three good seconds have passed. The rules for late servers and other stragglers are unchanged.
 
 | A server that lags loses its lease | Noisy site of 23: mean wait for leases, ms | Noisy sites of 7: the same | The healthy servers' write p99 there | Their p99 in quiet sites, from 7 s after one host began to steal 20% |
 |---|---|---|---|---|
@@ -20,14 +20,17 @@ The commit "Race rules for the leases and WAN links of servers that lag" has the
 | Never for that reason, as proposed | 1.5, 1.5 | 1.1 | 79 | **7, 17, 37** |
 | In each second in which it loses over 5% | | 1.6 | 72 | 5, 9, 20 |
 | When it misses four times as often as the median | | 1.8 | 75 | 5, 5, 10 |
-| **When it misses more than all the fit members** | 1.5, 1.5 | 1.5, 1.6, 1.6 | 77, 76, 73 | 5, 5, 10 |
+| When it misses more than all the fit members | 1.5, 1.5 | 1.5, 1.6, 1.6 | 77, 76, 73 | 5, 5, 10 |
+| **When it also still loses over 5%** | 1.5, 1.5 | 1.7 | 74 | 5, 9, 9 |
 
-The first three columns have a figure for each seed, and a single figure is of the second seed. The last has a site of 3, one of 5, and two sites of 3. The third and fourth rows ran with changes to the links too.
-In the site of 23, the healthy servers' write p99 was 82 and 63 ms before, and is 81 and 69.
+The first three columns have a figure for each seed, and a single figure is of the second seed. The last has a site of 3, one of 5, and two sites of 3. The third, fourth and last rows ran with changes to the links too.
+In the site of 23, the healthy servers' write p99 was 82 and 63 ms before, and is 80 and 69.
 
 **We expected the proposed rule to win.** But a host that steals 10 to 20% misses too few probes to straggle, and still sets the slowest 1% of a quiet site's writes. On noisy hosts the others miss as often, and leaving it out gains little. The chosen rule asks just that question.
+**Real servers then showed that misses alone are not enough.** In a site of four, one that had been starved for 6 s stayed slow for 17 s, against 14 before. We think that it went on missing a probe now and then, which is more than three mates did. Hence the last row.
 
-**What it costs.** Beside a mate that ran for 70% of the time or lost 2% of its packets, the others' p99 was as before, except that one root was left out later. A host that stole 15 to 20% was left out up to 3 s later, and the p99 was 14 to 31 ms for that long.
+**What it costs.** Beside a mate that ran for 70% of the time or lost 2% of its packets, the others' p99 was as before, by the last rule but one. A host that stole 20% was left out up to 3 s later, and the p99 was up to 31 ms for that long.
+One that stole 15% in two sites of 3 now keeps its lease, and **the others' p99 is 28 ms where it was 10**. One that stole 10% always cost about that.
 Pauses, and worse starvation or loss, were the same even under the proposed rule.
 
 **Why it is safe.** Being named late only makes grantors answer with leases of no length. Each hold still runs to its end, and a write still waits for every holder. So whom a gatherer names decides who waits, and never what a server may answer. No safety rule changes.
@@ -41,9 +44,9 @@ Roles need ten good seconds, because a server may be better only for having shed
 | Noisy site of 23, two seeds | Slow | Of their seconds, those in which the median request waited for over 1 ms | The same for ready servers |
 |---|---|---|---|
 | Before | 27 and 37% | 93 and 84% | 7 and 9% |
-| Now | 16 and 17% | 78 and 77% | 6 and 9% |
+| Now | 16 and 17% | 80 and 77% | 6 and 9% |
 
-In sites of 7 the share fell only from 27, 27 and 28% to 19, 23 and 23%. Most of those that remain lose a fifth of their time or more, and their clients do wait.
+In sites of 7 the share fell only from 27, 27 and 28% to 19, 23 and 23% by the last rule but one, and to 24% in one run of the last. Most of those that remain lose a fifth of their time or more, and their clients do wait.
 With ten good seconds in place of three, 24% were slow in one run where 19% are.
 
 ## Why changes crossed twice
@@ -75,6 +78,20 @@ Three rules were built:
 
 The second rule also took the healthy servers' write p99 from 75 to 65 ms. With the first, a root's spell costs 0.4 to 1.2 s of copies each way, at round trips of 6 to 300 ms. The slowest write as the root returned was 9 to 356 ms, against 9 to 506 before.
 **The worst link still misses 1.2 now and then.** In twelve windows of 30 s it had 1.00 to 1.28, and was over 1.2 in two. One move of a root in a window is nearly enough for that.
+
+## On real servers
+
+Two sites of four shared six cores with their clients, who made 150 writes a second. Every server was stopped at random for 4% of the time. One site's root and then a leaf were starved for 6 s, and a third server was paused for 0.15 and 1.2 s. `bench read-back` ran in that site, and found no stale answer.
+
+| Three runs each, in turn | Before | Now |
+|---|---|---|
+| Samples in which a server was not ready, of 304 | 29, 41, 63 | 24, 21, 24 |
+| Those of the starved root | 14, 13, 13 | 11, 10, 11 |
+| Copies on the worst link, in the two runs that were counted from rest to rest | 1.08, 1.11 | 1.01, 1.03 |
+| Write p99 of all servers, ms | 231, 162, 235 | 221, 334, 143 |
+| The slowest write, ms | 1,557, 1,098, 1,516 | **2,015, 2,130, 2,261** |
+
+No client gave up a write. The slowest was worse in all three runs. It was a starved server's own, and mostly waited in that server's queue. We did not trace why that took longer. Counts that began under load gave 1.02 copies before, and 1.05 and 1.07 now, but such counts are not exact.
 
 ## What lost
 
