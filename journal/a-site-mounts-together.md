@@ -1,6 +1,6 @@
 # A site mounts together
 
-A quorum no longer waits a whole grace for the rest: see [a heal in one mount](a-heal-in-one-mount.md#the-straggler).
+**Status:** partly replaced by [A heal in one mount](a-heal-in-one-mount.md#the-straggler). A quorum no longer waits a whole grace for the rest.
 
 ## The problem
 

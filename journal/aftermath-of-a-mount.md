@@ -1,5 +1,7 @@
 # The aftermath of a large mount
 
+**Status:** partly replaced by [Merging a backlog once, and early](merging-a-backlog-once.md).
+
 ## The problem
 
 After a heal of 43M changes at 40M entries, servers were 90% busy, against 48% at rest. After 22 minutes, 17 of them without clients, the count of unfolded changes had not fallen.

@@ -1,6 +1,6 @@
 # Reads that need the disk
 
-**Status:** partly replaced by [When a read leaves the network thread, and what the token costs](share-of-disk-reads.md).
+**Status:** partly replaced by [When a read leaves the network thread, and what the token costs](share-of-disk-reads.md) and [A port that opens warm](a-warm-port.md).
 
 **Problem.** With 20M entries, sign-in p99 was 52 ms with no fault, and a server that had just opened on a 3,000-IOPS disk failed
 thousands of sign-ins. A network thread made its own disk reads, so four cores kept four reads in flight, and every connection of

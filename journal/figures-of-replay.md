@@ -1,5 +1,7 @@
 # The figures of catching up by replay
 
+**Status:** replaced by [Catching up by mounting a peer's layers](mounting-layers.md).
+
 The manual had these while a server replayed its backlog and tidied afterwards, up to release 0.5.0. [Layers](mounting-layers.md) have replaced both.
 
 ## Rejoining

@@ -1,5 +1,7 @@
 # The first measured heals and clones
 
+**Status:** partly replaced by [The seconds after a large mount](just-after-a-mount.md) and [The aftermath of a large mount](aftermath-of-a-mount.md).
+
 ## The problem
 
 Heals and clones by layers had run only in the simulator. The targets are 35 s for a four-hour cut, 5 s of waiting for a site's own backlog, one crossing of the WAN, and 30 s for the last of 30 clones.

@@ -1,5 +1,7 @@
 # Holders that lag
 
+**Status:** partly replaced by [Leases and WAN links on noisy hosts](leases-and-links-on-noisy-hosts.md).
+
 ## The problem
 
 A dead server was handled well, because everything that it held ended with its silence. A half-alive server goes on pulsing, and so kept what it held. A model showed five faults on real 0.7.0 servers:

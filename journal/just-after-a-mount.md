@@ -1,5 +1,7 @@
 # The seconds after a large mount
 
+**Status:** partly replaced by [The aftermath of a large mount](aftermath-of-a-mount.md).
+
 ## The problem
 
 In a heal, the p99 of writes and sign-ins rose to about a second as the site mounted its layers. The target is 25 ms more than usual. Substring searches then took 1 to 8 s, and read about 10,000 entries to find none.

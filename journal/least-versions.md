@@ -1,6 +1,6 @@
 # The versions of a conditional write's members, names and secrets
 
-[One order of writes](one-order-of-writes.md) has replaced this rule. It [still runs](bugs/conditional-write-beats-a-plain-one-during-an-upgrade.md) until a cluster has format 6.
+**Status:** replaced by [One order of writes](one-order-of-writes.md). This rule [still runs](bugs/conditional-write-beats-a-plain-one-during-an-upgrade.md) until a cluster has format 6.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # One route to the owner
 
+**Status:** partly replaced by [One route for writes](one-route-for-writes.md).
+
 LDAP, the console, the commands and sign-ins of grace each decided for themselves whether a write needs the owner. Only LDAP's rule was whole. Now `OwnerRoute` decides for all.
 
 | A write with | Goes to the owner | If that is out of reach |

@@ -1,5 +1,7 @@
 # A shorter manual
 
+**Status:** partly replaced by [A manual sorted by its reader](a-manual-by-reader.md).
+
 ## The problem
 
 Before 0.6.0 the manual had 65,500 words. Each fix had added its own sentence, so operators' pages mixed steps with thread counts, thresholds and the outcomes of rare races.

@@ -1,5 +1,7 @@
 # A site's members, their leases, and one vector for each round
 
+**Status:** partly replaced by [A panel grants short leases](a-panel-grants-short-leases.md).
+
 ## The problem
 
 Each server counted its site by its own timers, and answered anyway when the count failed. The small side of a split signed in deleted

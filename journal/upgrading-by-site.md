@@ -1,6 +1,6 @@
 # An upgrade goes a site at a time
 
-Partly replaced by [Running beside one release](one-release-back.md).
+**Status:** partly replaced by [Running beside one release](one-release-back.md).
 
 The leases of format 4 share no message with those of format 3.
 

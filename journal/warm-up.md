@@ -1,5 +1,7 @@
 # Warming the code at the gate
 
+**Status:** partly replaced by [A port that opens warm](a-warm-port.md).
+
 ## The problem
 A server that has just passed its gate [runs interpreted](first-seconds.md), and its first clients waited for seconds. About 3,700 methods need compiling.
 Real requests from outside cured that in a prototype, together with four compiler flags. A built-in cure must write nothing, show nothing, and not delay the gate.

@@ -1,5 +1,7 @@
 # What a round waits for
 
+**Status:** partly replaced by [Leases and WAN links on noisy hosts](leases-and-links-on-noisy-hosts.md).
+
 ## The problem
 
 On [separate machines](where-the-time-goes.md), a write in a site of 23 took 39 to 42 ms, against a target of 21. Its round took 16 ms even on quiet hosts, and its p99 there was about 90.
