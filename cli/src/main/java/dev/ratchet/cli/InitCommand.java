@@ -45,7 +45,7 @@ final class InitCommand implements Callable<Integer> {
       required = true,
       paramLabel = "DIR",
       description =
-          "Where to put the join secret and certificates, outside the data directory. The key that signs for clients goes into DIR-authority.")
+          "Where to put the cluster secret and certificates, outside the data directory. The key that signs for clients goes into DIR-authority.")
   Path credentials;
 
   @Option(

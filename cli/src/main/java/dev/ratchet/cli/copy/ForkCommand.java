@@ -37,7 +37,7 @@ public final class ForkCommand implements Callable<Integer> {
       names = "--credentials",
       required = true,
       paramLabel = "DIR",
-      description = "A new directory for the fork's own join secret and certificates.")
+      description = "A new directory for the fork's own cluster secret and certificates.")
   Path credentials = Path.of("");
 
   @Mixin HostNames hosts = new HostNames();

@@ -51,7 +51,7 @@ public final class UndoCommand implements Callable<Integer> {
   @Option(
       names = "--lift-bars",
       description =
-          "Also let the accounts sign in again that the author has disabled, locked or ended.")
+          "Also let the accounts sign in again that the author has disabled, locked or set to expire.")
   boolean liftBars;
 
   @Option(names = "--dry-run", description = "List what would change, and write nothing.")
