@@ -6,6 +6,7 @@
 ## Backups, restores and the archive
 
 - [A second `reopen` of the same old disks looks like the first to the archive](a-second-reopen-is-unknown-to-the-archive.md)
+- [The archive's log gave only the first reason why it was behind](archive-logs-only-its-first-reason.md)
 - [A backup is encrypted only to the first key of a file](backup-is-encrypted-to-the-first-key-of-a-file.md)
 - [A backup of a site with full disks lacked the other site's writes](backup-of-a-full-site-lacks-saved-writes.md)
 - [A backup of a mistaken restore shut out the real servers](backup-of-a-mistaken-restore-shuts-out-the-real-servers.md)
@@ -32,6 +33,7 @@
 - [`readmit NAME` was refused after a whole restore](readmit-forgets-names-after-a-whole-restore.md)
 - [A rehearsed restore closed the live servers](rehearsed-restore-closes-live-servers.md)
 - [A `reopen` that ended the wait for the archive skipped no numbers](reopen-without-the-archive-skips-no-numbers.md)
+- [A restore from the archive did not list an expiry that it undid](restore-does-not-list-an-undone-expiry.md)
 - [A restore left the hashes readable to all](restore-leaves-hashes-readable-to-all.md)
 - [A restore of all disks passed unremarked](restore-of-all-disks-passes-unremarked.md)
 - [A restored disk that started after the `reopen` kept its invocation ID](restored-disk-that-misses-the-reopen-keeps-its-id.md)
@@ -39,6 +41,7 @@
 - [Servers restored from another server's image signed in deleted users](servers-restored-from-another-image-sign-in-deleted-users.md)
 - [Servers that were reverted to just after a restore signed in deleted users](servers-reverted-to-just-after-a-restore-sign-in-deleted-users.md)
 - [A site that was restored from an old template opened without its writes](site-restored-from-an-old-template-opens-without-its-writes.md)
+- [The status's date for old snapshots ignored whole restores](status-dates-snapshots-without-whole-restores.md)
 - [Two restores at once both succeeded](two-restores-at-once-both-succeed.md)
 - [A whole restore had more than its backup showed](whole-restore-differs-from-its-backup.md)
 - [A whole restore went on beside serving servers of an older release](whole-restore-goes-on-beside-servers-of-an-older-release.md)
@@ -62,6 +65,7 @@
 - [A balancer with a removed server's name had no ready server](balancer-with-a-removed-servers-name-has-no-ready-server.md)
 - [Command gives up on a queued write](command-gives-up-on-a-queued-write.md)
 - [Two consoles gave two entries one unique value](commands-give-two-entries-a-unique-value.md)
+- [Commands refused a bare host name](commands-refuse-a-bare-host-name.md)
 - [The configuration file cut a quoted value at `#`, and took two peers for one](config-cuts-a-quoted-value-at-a-hash.md)
 - [A drain closed the last ready servers](drain-closes-the-last-ready-servers.md)
 - [`drain --end` said that no server was drained](drain-end-says-none-is-drained.md)
@@ -84,6 +88,7 @@
 - [A readmitted server's saved value vanished](readmitted-servers-saved-value-vanishes.md)
 - [A refused drain opened servers that another had called safe](refused-drain-reopens-a-drained-server.md)
 - [A server that was behind passed `/ready` until a client failed](server-that-is-behind-passes-ready-until-a-client-fails.md)
+- [The status called a closed server serving, and offered to remove one that was up](status-calls-a-closed-server-serving.md)
 - [The status hid a server's damage during each try of a copy](status-hides-damage-during-each-copy.md)
 - [A test read the log before it was written](status-says-cut-off-before-the-log.md)
 - [Of two `init`s at once, the loser deleted the winner's secret](twin-init-deletes-the-winners-secret.md)
@@ -333,6 +338,7 @@
 
 - [A flush returned before its writes were durable](a-flush-returned-before-it-was-durable.md)
 - [A repair of old groups read the whole directory on every server](a-repair-reads-the-whole-directory.md)
+- [A site of two waits for a mate that hangs over its layers (open)](a-site-of-two-waits-for-a-mate-that-hangs-over-its-layers.md)
 - [An abandoned copy could keep a disk full](abandoned-copy-keeps-a-disk-full.md)
 - [Closing a store that had just been opened could hang for good](closing-a-store-just-opened-hangs.md)
 - [Damage behind the gate was never found](damage-behind-the-gate-is-never-found.md)
@@ -555,6 +561,7 @@
 
 - [An alias keeps the help desk from undeleting its person](alias-keeps-the-help-desk-from-undeleting-its-person.md)
 - [A bulk heal with an undelete hid new entries](bulk-heal-with-an-undelete-hides-new-entries.md)
+- [The change log missed a rename that an undelete had not seen](change-log-misses-a-rename-that-an-undelete-had-not-seen.md)
 - [A clone from the middle of a tree delete erased its undelete](clone-from-the-middle-of-a-tree-delete-erases-its-undelete.md)
 - [A cut during a tree delete erased its undelete](cut-during-a-tree-delete-erases-its-undelete.md)
 - [Forgetting removed values undid a rename and an undelete](forgetting-removals-undoes-a-rename-and-an-undelete.md)
@@ -756,6 +763,7 @@
 
 - [A heal began again and again](a-heal-begins-again-and-again.md)
 - [A lossy server votes its only mate out](a-lossy-server-votes-its-only-mate-out.md)
+- [A site of two waited for a newcomer's fetch](a-site-of-two-waits-for-a-newcomers-fetch.md)
 - [A site saved alone while another site was in reach](a-site-saves-alone-beside-a-reachable-site.md)
 - [A stall or a new panel at a WAN cut holds up a server's reads (fixed)](a-stall-at-a-wan-cut-holds-up-reads.md)
 - [A small backlog crossed the WAN twice at a heal](backlog-crossed-twice-at-a-heal.md)
@@ -829,6 +837,7 @@
 - [The audit log left out refusals](audit-log-omits-refusals.md)
 - [A dead collector and a restart lost audit lines](dead-collector-and-a-restart-lose-audit-lines.md)
 - [A frozen audit disk blocked a network thread](frozen-audit-disk-blocks-a-network-thread.md)
+- [Memberships told of audited attributes, and left no line](memberships-tell-of-audited-attributes-with-no-line.md)
 - [One large write stopped the audit collector](one-large-write-stops-the-audit-collector.md)
 - [A restart lost audit lines for a hung collector](restart-loses-audit-lines-for-a-hung-collector.md)
 
@@ -889,7 +898,11 @@
 - [One odd value stopped an OpenLDAP consumer](accented-gecos-stops-openldap-consumer.md)
 - [Any edit let a disabled account sign in on an OpenLDAP consumer](any-edit-opens-disabled-account-on-openldap.md)
 - [A look at the root DSE began the change log](change-log-begins-for-any-look-at-the-root.md)
+- [The change log's stand-in deletes told too much, and too little](change-log-deletes-under-a-stand-in.md)
 - [The change log was silent on a lifted read rule](change-log-is-silent-on-a-lifted-rule.md)
+- [A reader's copy of the change log went wrong in silence](change-log-is-silent-when-sight-changes.md)
+- [The change log kept a name that it had told early](change-log-keeps-a-name-that-it-told-early.md)
+- [The change log showed hidden values once their unit had moved](change-log-shows-a-moved-units-values.md)
 - [The change log showed hidden values after a move](change-log-shows-hidden-values-after-a-move.md)
 - [The change log's attributes were indexed as references](change-log-types-were-indexed-as-references.md)
 - [The change log used a name before it told of it](change-log-uses-a-name-before-telling-it.md)
@@ -1014,6 +1027,7 @@
 - [A definition that changed during a cut made a value show as a stored reference](definition-changed-in-a-cut-shows-stored-references.md)
 - [A definition took effect after its batch could be read](definition-holds-after-its-batch-is-read.md)
 - [A class that was respelt as its OID could not be deleted](deleted-class-stays-under-its-other-name.md)
+- [A deleted value returned after a new first name](deleted-value-returns-after-a-new-first-name.md)
 - [A new first name in a cut kept replaced values](new-first-name-in-a-cut-keeps-replaced-values.md)
 - [A new first name in a cut merged two single values](new-first-name-in-a-cut-merges-two-replaces.md)
 - [A new first name of an attribute lost concurrent edits](new-first-name-of-an-attribute-loses-concurrent-edits.md)
@@ -1044,6 +1058,7 @@
 - [An undo across a cut leaves an account under a conflict name](undo-across-a-cut-leaves-an-account-under-a-conflict-name.md)
 - [An undo after an undone undo empties a group](undo-after-an-undone-undo-empties-a-group.md)
 - [An undo after an undone undo left no manager](undo-after-an-undone-undo-leaves-no-manager.md)
+- [`undo` and `recover` read audited attributes, and left no line](undo-and-recover-read-with-no-line.md)
 - [`undo` and `recover` refuse a group with an imported loose URL](undo-and-recover-refuse-a-group-with-an-imported-loose-url.md)
 - [An undo broke off at a fax number or a photo](undo-breaks-off-at-a-fax-number-or-photo.md)
 - [`undo` brings back a member with the author's end](undo-brings-back-a-member-with-the-authors-end.md)
@@ -1073,6 +1088,7 @@
 - [An undo leaves an account deleted that had taken another's `uid`](undo-leaves-an-account-deleted-that-had-taken-anothers-uid.md)
 - [An undo leaves an account deleted whose number it frees](undo-leaves-an-account-deleted-whose-number-it-frees.md)
 - [An undo left an added account enabled](undo-leaves-an-added-account-enabled.md)
+- [An undo left an undeleted loser marked](undo-leaves-an-undeleted-loser-marked.md)
 - [An undo leaves out a member that the job's end took out](undo-leaves-out-a-member-that-the-jobs-end-took-out.md)
 - [An undo left the author's password if a number was taken](undo-leaves-the-authors-password-if-a-number-is-taken.md)
 - [An undo left the author's password working](undo-leaves-the-authors-password-working.md)
@@ -1109,8 +1125,10 @@
 
 - [A few letters do not match their capitals](a-few-letters-do-not-match-their-capitals.md)
 - [A server whose disk hung kept its loan or slot](a-hung-borrower-kept-its-loan.md)
+- [A moving WAN link shortens the five seconds (open)](a-moving-link-shortens-the-five-seconds.md)
 - [A server that was left out asked without a pause](a-server-that-was-left-out-asked-without-pause.md)
 - [A slow server holds up its chain](a-slow-server-holds-up-its-chain.md)
+- [A write that had crossed said `saved alone`](a-write-that-had-crossed-said-saved-alone.md)
 - [An account with two values of nsAccountLock signed in](account-with-two-values-of-nsaccountlock-signs-in.md)
 - [An add erased values that were imported under an alias](add-erases-values-imported-under-an-alias.md)
 - [An added user was no person, or was refused](added-user-is-no-person-or-is-refused.md)
@@ -1122,6 +1140,7 @@
 - [A dry run had checks of its own](dry-run-had-checks-of-its-own.md)
 - [Entries that a command makes on first use](entries-made-on-first-use.md)
 - [An entry that is added twice](entry-added-twice.md)
+- [A cluster's first adds crowded the real load](first-adds-crowded-the-real-load.md)
 - [A flood kept other clients from large entries](flood-keeps-other-clients-from-large-entries.md)
 - [A forced change refused a modify that added the new password first](forced-change-refuses-add-then-delete.md)
 - [An index that was built while a mount waited missed its entries](index-built-during-a-mount-misses-its-entries.md)
