@@ -4,4 +4,4 @@
 - **How it showed:** With an ended certificate and an audit log that was not sent, `status --check` passed and named nothing.
 - **Cause:** A follower told its source only its state and settings.
 - **Fix:** Its polls carry its alarms and warnings.
-- **Test:** `ReportsTest.itsTroubles`, `ReadOnlySurveyTest`.
+- **Test:** `ReportsTest.itsTroubles`, `ReadOnlySurveyTest`, and on real servers `ReadOnlyTest.theStatusNamesItsUnsentAuditLogAndFailsForItsEndedCertificate`.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.ResultCode;
+import dev.ratchet.lab.LabServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +75,39 @@ class ReadOnlyTest {
         .failsWith("in two places");
     cluster.ratchet("read-only", "remove", "north", "--server", "s0").ok();
     assertThat(cluster.ratchet("read-only", "list", "--server", "s1").ok()).isEmpty();
+  }
+
+  @Test
+  void theStatusNamesItsUnsentAuditLogAndFailsForItsEndedCertificate() throws Exception {
+    cluster = Cluster.up("--servers", 2);
+    cluster.lab("join", "r1", "--read-only").ok();
+    cluster.awaitServing("r1");
+    try (PortRange unused = PortRange.any()) {
+      String collector = LabServer.HOST + ":" + unused.base();
+      eventually(() -> cluster.ratchet("settings", "set", "audit-syslog", collector).ok());
+      awaitFindingOf("r1", "cannot send its audit log");
+      eventually(() -> cluster.ratchet("status", "--check").ok());
+
+      // A running server would keep its last good certificate.
+      cluster.lab("stop", "r1").ok();
+      Programs.run(
+              "sh",
+              "-c",
+              "cd $0 && openssl x509 -in ldap.crt -signkey ldap.key -days -1 -out ended && mv ended ldap.crt",
+              cluster.lab().server("r1").directory().resolve("credentials"))
+          .ok();
+      cluster.lab().start(List.of("r1"));
+      cluster.awaitServing("r1");
+      awaitFindingOf("r1", "ALARM. The tls-certificate ends");
+      awaitFindingOf("r1", "cannot send its audit log");
+      assertThat(cluster.ratchet("status", "--check").exitCode()).isOne();
+    }
+  }
+
+  private void awaitFindingOf(String server, String text) {
+    eventually(() ->
+        assertThat(cluster.ratchet("status").ok().lines())
+            .anyMatch(line -> line.split(": ", 2)[0].contains(server) && line.contains(text)));
   }
 
   @Test
