@@ -14,7 +14,7 @@ Ending the run would have been simpler, but would drop all clients at every snap
 
 ## A start became quicker than the second
 
-**How it showed.** The same script failed again, in about half of its runs on an idle machine and in none on a busy one.
+**How it showed.** The same script failed again, in about half of its runs. On three busy cores it passed six times in six, with pauses of 1.6 to 3.0 s. So the cause below is shown in the simulator, and only inferred for those failures.
 
 **Cause.** The second stood for the least time in which another run can start and save a write, and nothing enforced that. Once starts were faster, a process could be stopped, a copy could start and delete a user, and the first could be resumed, all within the second.
 
@@ -26,7 +26,7 @@ Ending the run would have been simpler, but would drop all clients at every snap
 | Wait only if the token has not changed | Some token sources see a restored disk and miss resumed memory. |
 | Show each change only a second after it arrives | That also covers a run that goes on after its own snapshot, and is the only rule that does so and still answers in a cut. But each write there would take a second. |
 
-**Cost.** Such a server saves its first write no sooner than a second after a start or a revert. Larger sites do not wait.
+**Cost.** Such a server saves its first write no sooner than a second after a start or a revert. On those cores its run served after 1,000 ms, and not 338 to 369. A site with more members does not wait.
 
 **What is still missed.** A snapshot whose own run went on, and that is resumed within a second. One whose clocks do not show the gap. And one in a cluster of just two servers, each of which reads alone.
 
