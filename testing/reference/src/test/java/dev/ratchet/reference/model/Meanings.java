@@ -15,7 +15,14 @@ final class Meanings {
    *
    * @param since the writes that gave it that meaning
    */
-  record Meaning(List<String> targets, List<Write> since) {}
+  record Meaning(List<String> targets, List<Write> since) {
+    Meaning or(Meaning other) {
+      return targets.equals(other.targets)
+          ? new Meaning(targets, Stream.concat(since.stream(), other.since.stream()).toList())
+          : new Meaning(
+              Stream.concat(targets.stream(), other.targets.stream()).distinct().toList(), List.of());
+    }
+  }
 
   private record Take(Write write, String entry, Name name) {}
 
@@ -46,6 +53,10 @@ final class Meanings {
         takes.stream()
             .filter(take -> adrift ? take.name.isSameRdnAs(name) : take.name.isSameAs(name))
             .toList();
+    return among(ofName, value, write);
+  }
+
+  private Meaning among(List<Take> ofName, String value, Write write) {
     List<Take> unseen = ofName.stream().filter(take -> !write.saw(take.write)).toList();
     if (unseen.isEmpty()) {
       return new Meaning(List.of(value), List.of());
@@ -55,15 +66,18 @@ final class Meanings {
         ofName.stream()
             .allMatch(other -> other.write.saw(first.write) || first.write.saw(other.write));
     boolean heldSince = first.write.isAfter(write) || isLastWordOn(first);
-    if (undisputed && heldSince && !isOverruledUndelete(first) && first.name.isSameAs(name)) {
-      return new Meaning(List.of(first.entry), List.of(first.write));
+    if (undisputed && heldSince && first.name.isSameAs(Name.parse(value))) {
+      Meaning taken = new Meaning(List.of(first.entry), List.of(first.write));
+      return isOverruledUndelete(first)
+          ? taken.or(among(ofName.stream().filter(it -> !it.equals(first)).toList(), value, write))
+          : taken;
     }
     return new Meaning(
         Stream.concat(Stream.of(value), ofName.stream().map(Take::entry)).distinct().toList(),
         List.of());
   }
 
-  /** The manual does not say whether it takes the name, since its entry stays deleted. */
+  /** Its entry stays deleted, so it either takes the name or counts for nothing. */
   private boolean isOverruledUndelete(Take take) {
     return facts.of(take.entry, Undeleted.class).stream()
             .anyMatch(it -> it.write().equals(take.write))
