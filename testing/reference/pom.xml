@@ -21,7 +21,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.ratchet</groupId>
-      <artifactId>ratchet-readonly</artifactId>
+      <artifactId>ratchet-admin</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -81,9 +81,30 @@ public final class Draw {
     } else if (!rules.isEmpty() && dice.oneIn(entries(this::isRule).isEmpty() ? 3 : 20)) {
       take(server + " " + rule(server));
     } else {
-      String request = request(dice.pick(verbs), server);
-      boolean delegates = !view.all(Kind.ACCESS_RULE).isEmpty() && dice.oneIn(3);
-      take(server + (delegates ? "/" + entry(Kind.PERSON::has) : "") + " " + request);
+      act(dice.pick(verbs), server);
+    }
+  }
+
+  private void act(String verb, String server) {
+    if (verb.equals("heal")) {
+      Model.HEAL.forEach(pull -> take(pull.toString()));
+      return;
+    }
+    Step step = Step.parse(server + " " + request(verb, server));
+    boolean delegates = !view.all(Kind.ACCESS_RULE).isEmpty() && dice.oneIn(3);
+    String author = delegates ? entry(Kind.PERSON::has) : Handles.ADMIN;
+    take(new Step(server, author, step.verb(), step.words()).toString());
+    if (step.says("tree") && dice.oneIn(2)) {
+      moveUnaware(dice.pick(view.tree.subtree(step.subject())), server);
+    }
+  }
+
+  /** Another server moves an entry that is just being deleted. */
+  private void moveUnaware(String entry, String deleter) {
+    String server = dice.pick(servers.stream().filter(it -> !it.equals(deleter)).toList());
+    view = model.view(server);
+    if (ORDINARY.contains(Kind.of(entry))) {
+      take(server + " " + rename(entry));
     }
   }
 
@@ -116,7 +137,10 @@ public final class Draw {
       case "modify-rule" -> modify(entry(this::isRule), server);
       case "define" -> server.equals(OWNER) ? definition() : "pull " + OWNER;
       case "crowd" -> crowd(server);
-      case "churn" -> churns++ < 2 ? "churn " + entry(Kind.PERSON::has) : request("modify", server);
+      case "churn" -> churn(server);
+      case "undo" -> server.equals(OWNER) ? "undo " + recent.getLast() : "pull " + OWNER;
+      case "keytab" -> "keytab " + keytabParts();
+      case "wait-long" -> "wait 2";
       case "wait" -> verb;
       default -> modify(entry(it -> !isRule(it) && !chosen(Kind.of(it)).isEmpty()), server);
     };
@@ -129,6 +153,19 @@ public final class Draw {
             .formatted(++handles, entry(Kind.UNIT::has), dice.oneIn(2) ? 4200 : 1100);
   }
 
+  /** Only the first may be a hoard, so that no entry runs out of room. */
+  private String churn(String server) {
+    return churns++ < 2
+        ? "churn " + entry(Kind.PERSON::has) + (churns == 1 && dice.oneIn(3) ? " hoard" : "")
+        : request("modify", server);
+  }
+
+  private String keytabParts() {
+    return Stream.generate(() -> dice.pick(List.of("aes", "aes", "weak", "foreign", "removed")))
+        .limit(1L + dice.below(3))
+        .collect(Collectors.joining(" "));
+  }
+
   private String code(String account) {
     String password =
         view.tree.isLive(account)
@@ -139,7 +176,7 @@ public final class Draw {
 
   private String definition() {
     String names = dice.pick(List.of("ward|station", "station|ward"));
-    return "define " + names + (dice.oneIn(2) ? " exact" : "");
+    return "define " + names + (dice.oneIn(2) ? " exact" : "") + (dice.oneIn(3) ? " no-hours" : "");
   }
 
   private String add(Kind kind) {

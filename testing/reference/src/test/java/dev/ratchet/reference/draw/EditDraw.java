@@ -1,5 +1,6 @@
 package dev.ratchet.reference.draw;
 
+import dev.ratchet.reference.model.AccountNames;
 import static dev.ratchet.reference.model.Attribute.CN;
 import static dev.ratchet.reference.model.Attribute.COUNTER;
 import static dev.ratchet.reference.model.Attribute.DESCRIPTION;
@@ -57,7 +58,7 @@ final class EditDraw {
               Attribute.LOCKED,
               Attribute.SECRET,
               Attribute.DRIFT,
-              Attribute.WARD);
+              Attribute.HOURS, Attribute.LOGON_NAME, Attribute.PRINCIPAL, Attribute.WARD);
       case UNIT -> List.of(OU, DESCRIPTION, SEE_ALSO);
       case GROUP ->
           List.of(
@@ -136,6 +137,9 @@ final class EditDraw {
       case PASSWORD -> "pw" + (1 + dice.below(3));
       case DISABLED -> dice.oneIn(4) ? "FALSE" : "TRUE";
       case LOCKED -> dice.pick(List.of("000001010000Z", "0000010100Z"));
+      case HOURS -> dice.pick(List.of("U", "j"));
+      case LOGON_NAME -> dice.pick(namesOf(UID));
+      case PRINCIPAL -> dice.pick(namesOf(UID)) + "@" + AccountNames.DOMAIN;
       case SECRET -> dice.pick(List.of("one", "two"));
       case DRIFT -> dice.pick(List.of("0", "3"));
       case GROUP_TYPE -> dice.pick(List.of(Attribute.MAILING_LIST, "-2147483646"));

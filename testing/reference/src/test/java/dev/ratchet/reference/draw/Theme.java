@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 /** What a history is about. A seed mixes a few, so that features meet and writes still collide. */
 @SuppressWarnings("ImmutableEnumChecker") // The lists are unmodifiable.
 enum Theme {
-  VALUES("modify", "description mail displayName shadowMax sshPublicKey memberUid"),
+  VALUES("modify modify modify modify modify undo", "description mail displayName shadowMax sshPublicKey memberUid"),
   NAMES("add rename rename delete undelete modify", "uid ou cn"),
   UNITS("add-unit add rename-unit delete-unit undelete", "seeAlso"),
   REFERENCES("modify modify add rename delete undelete", "manager seeAlso member uniqueMember"),
@@ -37,8 +37,7 @@ enum Theme {
       "r +ratchetRole=group-owner",
       "r +ratchetRole=group-owner"),
   READ_RULES(
-      "modify modify rename",
-      "member manager description",
+      "modify modify modify modify rename rename delete-unit undelete", "member manager description",
       "w SCOPE +ratchetAttribute=description",
       "h MEMBER SCOPE",
       "h MEMBER SCOPE +ratchetAttribute=description",
@@ -49,8 +48,14 @@ enum Theme {
       "q +ratchetAttribute=uid|mail",
       "q +ratchetAttribute=displayName"),
   SCHEMA("modify modify modify modify modify define", "ward"),
+  HOURS("modify modify modify define bind wait", "logonHours"),
+  IDLE_LIMITS("modify-rule modify-rule undo wait-long", "ratchetMaxIdle", "y MEMBER"),
+  TICKETS(
+      "modify modify add rename delete undelete keytab",
+      "uid sAMAccountName userPrincipalName",
+      "r MEMBER +ratchetRole=help-desk"),
   CROWDS("crowd add-unit rename-unit delete-unit add rename undelete", "member manager"),
-  REMOVALS("churn modify modify modify modify modify modify", "description displayName");
+  REMOVALS("churn heal modify modify modify modify modify modify modify modify", "description displayName");
 
   final List<String> verbs;
   final List<Attribute> attributes;

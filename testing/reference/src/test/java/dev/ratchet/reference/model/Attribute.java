@@ -28,6 +28,9 @@ public enum Attribute {
   LOCKED("pwdAccountLockedTime", Merging.SINGLE, Syntax.EXACT),
   SECRET("oathSecret", Merging.SINGLE, Syntax.EXACT),
   DRIFT("oathTOTPTimeStepDrift", Merging.SINGLE, Syntax.NUMBER),
+  HOURS("logonHours", Merging.SINGLE, Syntax.WEEK),
+  LOGON_NAME("sAMAccountName", Merging.SINGLE, Syntax.TEXT),
+  PRINCIPAL("userPrincipalName", Merging.SINGLE, Syntax.TEXT),
   OWNER("owner", Merging.BY_VALUE, Syntax.ENTRY),
   GROUP_TYPE("groupType", Merging.SINGLE, Syntax.NUMBER),
   NEEDS_CODE("ratchetNeedsCode", Merging.SINGLE, Syntax.EXACT),
@@ -69,6 +72,8 @@ public enum Attribute {
     URL,
     /** Hours since the history began. */
     HOUR,
+    /** One letter, whose bits give the open hours of each eight. */
+    WEEK,
     /** The clear text. */
     PASSWORD
   }
@@ -101,6 +106,11 @@ public enum Attribute {
 
   public boolean isSecret() {
     return this == PASSWORD || this == SECRET || this == DRIFT;
+  }
+
+  /** An entry that stores no value may have one all the same. */
+  boolean isView() {
+    return this == GROUP_TYPE || this == LOGON_NAME || this == PRINCIPAL;
   }
 
   boolean mergesWhole() {

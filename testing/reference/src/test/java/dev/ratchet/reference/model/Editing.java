@@ -36,8 +36,8 @@ final class Editing {
 
   List<String> resolve(Edit edit) {
     Undecided.unless(attribute != Attribute.WARD || view.definesWard());
-    // A group that stores no type shows one all the same.
-    Undecided.unless(attribute != Attribute.GROUP_TYPE || edit.kind() == Edit.Kind.REPLACE);
+    Undecided.unless(attribute != Attribute.HOURS || view.definesHours());
+    Undecided.unless(!attribute.isView() || edit.kind() == Edit.Kind.REPLACE);
     List<String> values = edit.values().stream().map(this::resolve).toList();
     Undecided.unless(values.stream().map(this::key).distinct().count() == values.size());
     return values;

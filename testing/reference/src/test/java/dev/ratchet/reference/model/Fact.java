@@ -36,8 +36,14 @@ sealed interface Fact {
     KEPT
   }
 
-  /** The schema's definition of {@link Attribute#WARD}. */
-  record Defined(String entry, boolean keepsCase) implements Fact {}
+  /** The schema's definition of {@link Attribute#WARD}, and whether it has one of logonHours. */
+  record Defined(String entry, boolean keepsCase, boolean hasHours) implements Fact {}
+
+  /** The cluster has a keytab. */
+  record Keyed(String entry) implements Fact {}
+
+  /** The write is an undo's. */
+  record Undone(String entry) implements Fact {}
 
   record End(String entry, String member, int hour) implements Fact {}
 

@@ -1,5 +1,6 @@
 package dev.ratchet.reference.model;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -30,6 +31,9 @@ public final class Model {
           a add g2 cn=staff,u2 +member=g1|p3 +uniqueMember=p1
           a add d1 cn=by-url,base +memberURL=u3?description=x
           """);
+
+  /** After it, each server has every write. */
+  public static final List<Step> HEAL = Step.parseAll("a pull b\na pull c\nb pull a\nc pull b");
 
   /** All that decides what a server shows. */
   public record Position(BitSet writes, int hour) {}
@@ -67,6 +71,16 @@ public final class Model {
     return known.get(server).stream().skip(FOUNDING.size()).mapToObj(deeds::get).toList();
   }
 
+  /** The last of them that concerns an entry. */
+  private Optional<Deed> lastDeed(String server, String entry) {
+    return deeds(server).reversed().stream().filter(deed -> deed.concerns(entry)).findFirst();
+  }
+
+  /** That is a change which no request could make, and so a gap in the history. */
+  public boolean hasHoard() {
+    return deeds.stream().anyMatch(deed -> deed.step().says("hoard"));
+  }
+
   public boolean hasCrowd() {
     return added.stream().anyMatch(Handles.Kind.CROWD::has);
   }
@@ -76,7 +90,8 @@ public final class Model {
     try {
       switch (step.verb()) {
         case "pull" -> known.get(step.server()).or(known.get(step.subject()));
-        case "wait" -> hour++;
+        case "wait" -> hour += step.words().isEmpty() ? 1 : Integer.parseInt(step.subject());
+ case "undo" -> undo(step);
         case "bind" -> bind(step);
         default -> write(step);
       }
@@ -104,6 +119,12 @@ public final class Model {
         !right || !signIns.withPasswordAndCode(password).holds(), Refused.INVALID_CREDENTIALS);
     codeUses.add(hour + step.subject());
     save(step, Set.of(), List.of());
+  }
+
+  private void undo(Step step) {
+    Undecided.unless(step.author().equals(Handles.ADMIN) && !hasHoard());
+    Undo undo = new Undo(view(step.server()), lastDeed(step.server(), step.subject()).orElseThrow(Undecided::new));
+    save(step, undo.tested, undo.facts);
   }
 
   /** If a request has a fault and lacks a right, either may be named. */

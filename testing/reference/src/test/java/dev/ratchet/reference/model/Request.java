@@ -38,11 +38,17 @@ final class Request {
       case "rename" -> rename(Name.parse(step.words().get(1)));
       case "delete" -> delete();
       case "undelete" -> undelete();
-      case "define" -> facts.add(new Fact.Defined(Handles.SCHEMA, step.says("exact")));
+      case "define" -> facts.add(new Fact.Defined(Handles.SCHEMA, step.says("exact"), !step.says("no-hours")));
+      case "keytab" -> keytab();
       case "index" -> {}
       case "churn" -> Undecided.unless(tree.isLive(entry));
       default -> throw new IllegalArgumentException("unknown verb in: " + step);
     }
+  }
+
+  private void keytab() {
+    Refused.when(!step.says("aes"), Refused.CONSTRAINT_VIOLATION);
+    facts.add(new Fact.Keyed(Handles.SCHEMA));
   }
 
   private void add(Name name) {

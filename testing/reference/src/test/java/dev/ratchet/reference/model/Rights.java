@@ -61,10 +61,15 @@ public final class Rights {
   void check(Step step) {
     String entry = step.subject();
     List<Attribute> edited = step.edits().stream().map(Edit::attribute).toList();
-    Undecided.unless(!step.verb().equals("undelete"));
+    
     Undecided.unless(!entry.equals(account) || !edited.contains(Attribute.PASSWORD));
     if (isAdministrator().holds()) {
       return;
+    }
+    if (step.verb().equals("undelete")) {
+      refuseUnless(covers(view.tree.name(entry).parent(), "help-desk"));
+      refuseUnless(!Kind.PERSON.has(entry) || !new AccountNames(view).hasGuardedNamesake(entry));
+      throw new Undecided();
     }
     Undecided.unless(view.all(Kind.READ_RULE).isEmpty());
     if (entry.equals(account) && edited.contains(Attribute.SSH_KEY)) {
@@ -113,10 +118,8 @@ public final class Rights {
     return view.has(group, Attribute.OWNER, account).and(trusted).holds();
   }
 
-  /** Whether the account has the right to make a modify, whatever its values. */
-  public Truth allows(Step modify) {
-    try {
-      check(modify);
+  /** Whether the account has the right to make a request, whatever its values. */
+ public Truth allows(Step request) { try { check(request);
       return Truth.YES;
     } catch (Refused refused) {
       return Truth.NO;

@@ -33,15 +33,12 @@ public record SignIns(View view, String account) {
     return new Codes(view, account).areNeeded().and(view.hasAny(account, Attribute.SECRET).not());
   }
 
-  /** The model does not follow sign-ins. It knows only that idle time counts from the limit. */
-  private Truth isDormant() {
-    boolean longSet =
-        view.all(Kind.POLICY).stream()
-            .flatMap(policy -> view.factsOf(policy).stream())
-            .filter(
-                it -> it.fact() instanceof Value value && value.attribute() == Attribute.MAX_IDLE)
-            .anyMatch(it -> view.hour - it.write().hour() >= MAX_IDLE_HOURS);
-    return longSet ? view.hasPolicy(account, Attribute.MAX_IDLE).and(Truth.MAYBE) : Truth.NO;
+  /** Histories begin at midnight. */
+  private Truth isOutsideItsHours() {
+    return view.values(account, Attribute.HOURS).entrySet().stream()
+        .filter(it -> (it.getKey().charAt(0) & (1 << (view.hour % Byte.SIZE))) == 0)
+        .map(it -> it.getValue().truth())
+        .reduce(Truth.NO, Truth::or);
   }
 
   /** If the code is right. */
@@ -114,7 +111,7 @@ public record SignIns(View view, String account) {
 
   public Truth isBarred() {
     return isShutOut()
-        .or(isDormant())
+        .or(new IdleLimits(view).bar(account)).or(isOutsideItsHours())
         .or(anyHour(Attribute.START, view.hour + 1, Integer.MAX_VALUE))
         .or(anyHour(Attribute.END, 0, view.hour));
   }
@@ -130,7 +127,7 @@ public record SignIns(View view, String account) {
   public boolean dependsOnTime() {
     return !view.values(account, Attribute.START).isEmpty()
         || !view.values(account, Attribute.END).isEmpty()
-        || hasPolicy() != Truth.NO;
+        || !view.values(account, Attribute.HOURS).isEmpty() || hasPolicy() != Truth.NO;
   }
 
   private Truth anyHour(Attribute attribute, int first, int last) {

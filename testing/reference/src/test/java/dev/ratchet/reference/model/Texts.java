@@ -29,6 +29,7 @@ public final class Texts {
       case ENTRY -> Name.isOne(value) ? tree.dn(Name.parse(value)) : tree.dn(value);
       case URL -> Url.parse(value).text(tree);
       case HOUR -> hour(value);
+      case WEEK -> value.repeat(7 * 24 / Byte.SIZE);
       case PASSWORD -> hash(value);
       case END -> hour(value.split("@", 2)[0]) + " " + Handles.uuid(value.split("@", 2)[1]);
     };

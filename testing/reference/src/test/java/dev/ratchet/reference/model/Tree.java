@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** Which entries a server shows, and under what names. */
 public final class Tree {
-  public static final String BASE_DN = "o=h";
+  public static final String BASE_DN = "dc=h";
 
   private static final Map<String, String> BUILT_IN =
       Map.of(

@@ -67,6 +67,14 @@ public final class View {
     return !facts.of(Handles.SCHEMA, Defined.class).isEmpty();
   }
 
+  public boolean definesHours() {
+    return !definesWard() || facts.of(Handles.SCHEMA, Defined.class).getLast().fact().hasHours();
+  }
+
+  public boolean takesTickets() {
+    return !facts.of(Handles.SCHEMA, Fact.Keyed.class).isEmpty();
+  }
+
   /** Of {@link Attribute#WARD}. */
   public boolean keepsCase() {
     return !definesWard() || facts.of(Handles.SCHEMA, Defined.class).getLast().fact().keepsCase();
@@ -113,6 +121,11 @@ public final class View {
 
   boolean hasHad(String entry, Attribute attribute) {
     return facts.of(entry, Value.class).stream().anyMatch(it -> it.fact().attribute() == attribute);
+  }
+
+  /** The writes of an attribute that merges whole, oldest first. */
+  List<Write> replaces(String entry, Attribute attribute) {
+    return facts.of(entry, Fact.Wiped.class).stream().filter(it -> it.fact().attribute() == attribute).map(Said::write).toList();
   }
 
   /** The writes that gave an entry a value which it did not have. */

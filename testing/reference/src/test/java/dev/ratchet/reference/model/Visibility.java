@@ -28,6 +28,9 @@ final class Visibility {
   Truth ofAttribute(String entry, Attribute attribute) {
     if (administrator == Truth.YES) {
       return Truth.YES;
+    } else if (attribute == Attribute.HOURS) {
+      // The import hides the attributes that it defines.
+      return administrator;
     } else if (attribute.isSecret()) {
       Truth reads = new Rights(view, account).readsPasswords().and(ofEntry(entry));
       Truth shown = reads.and(new SignIns(view, entry).showsHashes());

@@ -1,5 +1,8 @@
 package dev.ratchet.reference.play;
 
+import dev.ratchet.reconcile.api.Undoing;
+import dev.ratchet.reference.model.Deed;
+import dev.ratchet.reference.route.Names;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.Entry;
@@ -64,15 +67,15 @@ final class Play implements AutoCloseable {
   /** Longer than any server leaves a chore to another. */
   private static final Duration STEP = Duration.ofSeconds(5);
 
-  /** After it, each server has every write. */
-  private static final List<Step> HEAL = Step.parseAll("a pull b\na pull c\nb pull a\nc pull b");
+  
 
   /** All of a server's changes, with those that servers made of their own accord, in one hour. */
   private record Journal(Set<Stamp> changes, int hour) {}
 
   private final Model model = new Model();
   private final Map<Journal, Set<String>> shownWith = new HashMap<>();
-  private final Uuids uuids = new Uuids();
+  private final Changes changes = new Changes();
+ private final Uuids uuids = new Uuids();
   private final Map<String, Server> servers = new LinkedHashMap<>();
   private final Map<String, Client> admins = new HashMap<>();
   private final Founding founding;
@@ -98,7 +101,7 @@ final class Play implements AutoCloseable {
             new Polls(),
             new Feeds(),
             new Exports(folder),
-            new Readers(),
+            new Readers(folder), new Names(),
             new Sessions(),
             new Accounts(),
             new Histories(folder),
@@ -122,7 +125,7 @@ final class Play implements AutoCloseable {
   void run(List<Step> history) throws Exception {
     start();
     List<Step> steps = new ArrayList<>(history);
-    steps.addAll(HEAL);
+    steps.addAll(Model.HEAL);
     for (; stepsDone < steps.size(); stepsDone++) {
       Step step = steps.get(stepsDone);
       take(step, stepsDone + 1 < steps.size() ? steps.get(stepsDone + 1) : step);
@@ -144,19 +147,30 @@ final class Play implements AutoCloseable {
   private void take(Step step, Step next) throws Exception {
     Server server = servers.get(step.server());
     View before = model.view(step.server());
-    OptionalInt expected = model.take(step);
+    List<Deed> known = model.deeds(step.server());
+ OptionalInt expected = model.take(step);
     Instant hour = Texts.START.plus(Duration.ofHours(model.view(step.server()).hour));
     now = (hour.isAfter(now) ? hour : now).plus(STEP);
     servers.values().forEach(each -> each.setClock(now));
+    if (style.removesPeers()) {
+      servers.get("a").removePeers();
+    }
     switch (step.verb()) {
       case "wait" -> {}
       case "pull" -> {
+        if (style.looksHalfway(step)) {
+          checkHalfway(step, known);
+        }
         boolean mayHold = next.server().equals(step.server()) && mayPrecede(before, next);
         held = style.pull(step, server, servers.get(step.subject()), mayHold);
       }
       default -> {
+        int length = server.core().journal().size();
         if (expected.isPresent()) {
-          request(step, before, expected.getAsInt());
+          request(step, before, known, expected.getAsInt());
+        }
+        if (model.deeds(step.server()).size() > known.size()) {
+          changes.note(model.deeds(step.server()).getLast(), server, length);
         }
         held = false;
         server.core().release();
@@ -184,6 +198,24 @@ final class Play implements AutoCloseable {
     }
   }
 
+  /** A delete that takes several changes must show whole after the first. */
+  private void checkHalfway(Step pull, List<Deed> known) throws LDAPException {
+    Server server = servers.get(pull.server());
+    for (Deed deed : model.deeds(pull.server())) {
+      if (!known.contains(deed) && changes.isDeleteInSteps(deed)) {
+        server.pullUpTo(servers.get(pull.subject()), changes.first(deed));
+        Mismatch.requireNone(
+            "halfway",
+            admins.get(pull.server()).search(Tree.BASE_DN, Crowds.leftOut(model, Client.ANY), "entryUUID").stream()
+                .map(uuids::handle)
+                .filter(deed::concerns)
+                .map("shows "::concat)
+                .toList());
+        server.core().release();
+      }
+    }
+  }
+
   /** Whether a request must do the same while the last pull is journaled and does not show yet. */
   private boolean mayPrecede(View shown, Step request) {
     View coming = model.view(request.server());
@@ -195,17 +227,15 @@ final class Play implements AutoCloseable {
         && !mayNameLoser;
   }
 
-  private void request(Step step, View view, int expected) throws Exception {
+  private void request(Step step, View view, List<Deed> known, int expected) throws Exception {
     Requests requests = new Requests(view.tree, uuids);
     Callable<LDAPResult> send =
         () ->
             switch (step.verb()) {
               case "bind" -> bind(step, view, requests);
-              case "churn" -> {
-                Crowds.churn(servers.get(step.server()), requests.dn(step.subject()));
-                yield new LDAPResult(0, ResultCode.SUCCESS);
-              }
-              case "undelete" -> undelete(step);
+              case "churn" -> churn(step, requests.dn(step.subject()));
+              case "undelete" -> undelete(step, view);
+              case "undo" -> undo(step, known);
               default -> update(step, view, requests.update(step));
             };
     LDAPResult result = held ? sendBehindTail(step, send) : send.call();
@@ -257,14 +287,25 @@ final class Play implements AutoCloseable {
     }
   }
 
-  private LDAPResult undelete(Step step) {
-    Server server = servers.get(step.server());
-    RecycleBin.Item item = new RecycleBin(server.directory()).withUuid(uuids.of(step.subject()));
-    if (item == null) {
-      throw new Mismatch("bin", "lacks " + step.subject());
+  private LDAPResult churn(Step step, String dn) throws LDAPException {
+    if (step.says("hoard")) {
+      Crowds.hoard(servers.get(step.server()), dn);
+    } else {
+      Crowds.churn(servers.get(step.server()), dn);
     }
-    WriteResult result = server.write(new ParsedWrite.Undelete(item.dn(), item.id())).join();
+    return new LDAPResult(0, ResultCode.SUCCESS);
+  }
+
+  private LDAPResult undelete(Step step, View view) {
+    Server server = servers.get(step.server());
+    WriteResult result = server.undelete(server.signIn(step.author(), view, uuids), uuids.of(step.subject()));
     return new LDAPException(result.code(), result.message()).toLDAPResult();
+  }
+
+  private LDAPResult undo(Step step, List<Deed> known) throws IOException {
+    Deed last = known.stream().filter(deed -> deed.concerns(step.subject())).toList().getLast();
+    Mismatch.requireNone("undo", Rescues.undo(servers.get(step.server()), changes.time(last), folder).stream().filter(line -> line.kind() == Undoing.Kind.PROBLEM).map(Object::toString).toList());
+    return new LDAPResult(0, ResultCode.SUCCESS);
   }
 
   private void learn(String server, String handle, String dn) throws LDAPException {

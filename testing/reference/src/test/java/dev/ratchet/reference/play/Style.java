@@ -39,6 +39,16 @@ public record Style(long number) {
     return false;
   }
 
+  /** Whether a pull stops in the middle of a request, for a look. */
+  boolean looksHalfway(Step pull) {
+    return number == 0 || dice(pull, "halfway").oneIn(3);
+  }
+
+  /** Whether the first server has removed the others, and readmits them at each pull. */
+  boolean removesPeers() {
+    return number != 0 && number % 2 == 0;
+  }
+
   /** Whether a server that has no part in the step does its chores meanwhile. */
   boolean hasTurn(Step step, String server) {
     return number != 0 && dice(step, "chores of " + server).oneIn(2);

@@ -47,10 +47,13 @@ public final class ChangeLogs implements Route, Cuts {
   private static final RunId OWNER = new RunId(1, 1);
   private static final String[] ATTRIBUTES = {"*", "+"};
 
+  /** A record has no values of an attribute that has lost its definition. */
+  private record Reading(long number, boolean withHours) {}
+
   private final Path scratch;
   private final Map<String, HistoryStore> stores = new HashMap<>();
   private final List<byte[]> cuts = new ArrayList<>();
-  private final SortedMap<Long, String> meanings = new TreeMap<>();
+  private final Map<Reading, String> meanings = new HashMap<>();
 
   /** What the server had that made the latest cut. */
   private Set<Stamp> needed = Set.of();
@@ -65,7 +68,7 @@ public final class ChangeLogs implements Route, Cuts {
   @Override
   public void check(Sight sight, Dice dice) throws IOException, LDAPException {
     Server server = sight.server();
-    if (!server.stamps().containsAll(needed) || (copy != null && dice.oneIn(2) && !isLast(sight))) {
+    if (sight.model().hasHoard() || !server.stamps().containsAll(needed) || (copy != null && dice.oneIn(2) && !isLast(sight))) {
       return;
     }
     needed = server.stamps();
@@ -124,7 +127,7 @@ public final class ChangeLogs implements Route, Cuts {
       for (Entry record :
           sight.client().search("cn=changelog", Filter.create("(changeNumber=*)"))) {
         String text = record.toLDIFString();
-        long number = record.getAttributeValueAsLong("changeNumber");
+        Reading number = new Reading(record.getAttributeValueAsLong("changeNumber"), sight.view().definesHours());
         Mismatch.requireEqual(
             "change number", Set.of(meanings.computeIfAbsent(number, _ -> text)), Set.of(text));
       }

@@ -1,5 +1,8 @@
 package dev.ratchet.reference.route;
 
+import dev.ratchet.reference.model.Codes;
+import dev.ratchet.reference.model.Truth;
+import dev.ratchet.reference.model.Handles.Kind;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldif.DuplicateValueBehavior;
 import com.unboundid.ldif.LDIFException;
@@ -44,13 +47,24 @@ public record Exports(Path scratch) implements Route {
         "export",
         Sight.without(DERIVED, judged(sight.storedLines(sight.inBase()))),
         modelled(sight, exported));
-    if (dice.oneIn(6)) {
-      Founding.importInto(folder.resolve("store"), ldif);
+    checkDrifts(sight, sight.uuids().lines(exported));
+ if (dice.oneIn(6)) { Founding.importInto(folder.resolve("store"), ldif);
       try (Server copy = new Server(folder.resolve("store"), 9);
           Client admin = Client.administrator(copy.address())) {
         copy.setClock(Instant.ofEpochMilli(now));
         var imported = admin.search(Tree.BASE_DN, Client.ANY, "*", "+");
         Mismatch.requireEqual("import", searched, modelled(sight, imported));
+      }
+    }
+  }
+
+  /** An export leaves out a drift that no longer counts. */
+  private static void checkDrifts(Sight sight, Set<String> exported) {
+    for (String person : sight.view().all(Kind.PERSON)) {
+      String start = Expected.line(person, Attribute.DRIFT.ldapName, "");
+      boolean shown = exported.stream().anyMatch(line -> line.startsWith(start));
+      if (new Codes(sight.view(), person).hasDrift() == (shown ? Truth.NO : Truth.YES)) {
+        throw new Mismatch("export", (shown ? "shows" : "lacks") + " the drift of " + person);
       }
     }
   }
@@ -71,7 +85,6 @@ public record Exports(Path scratch) implements Route {
   }
 
   private static Set<String> judged(Set<String> lines) {
-    // An export leaves out a drift that no longer counts.
     return Sight.without(Set.of(Attribute.DRIFT.ldapName), lines).stream()
         .filter(Expected::isJudged)
         .map(Expected::normal)

@@ -56,7 +56,7 @@ public final class Feeds implements Route {
       List.of(
           "(objectClass=*)",
           "(|(description=x)(uniqueMember=*)(uid=ann))",
-          "(|(memberOf=cn=nurses,o=h)(manager=uid=ann,ou=icu,o=h))");
+          "(|(memberOf=cn=nurses,dc=h)(manager=uid=ann,ou=icu,dc=h))");
 
   private final Map<String, Copy> copies = new HashMap<>();
 

@@ -61,14 +61,14 @@ public record Histories(Path scratch) implements Route {
 
   private static void check(Sight sight, String entry, List<ShownChange> shown) {
     List<Deed> deeds = sight.deeds().stream().filter(it -> it.concerns(entry)).toList();
-    List<String> verbs = deeds.stream().map(deed -> deed.step().verb()).toList();
+    List<String> verbs = deeds.stream().map(deed -> deed.step().verb().replace("undo", "modify")).toList();
     if (verbs.contains("churn")) {
       return;
     } else if (!shown.stream().map(ShownChange::operation).toList().equals(verbs)) {
       throw new Mismatch("history", "of " + entry + " should be " + verbs + ", and is " + shown);
     }
     for (int i = 0; i < deeds.size(); i++) {
-      if (verbs.get(i).equals("modify")) {
+      if (deeds.get(i).step().verb().equals("modify")) {
         Mismatch.requireNone("history", faults(sight, deeds.get(i), shown.get(i)));
       }
     }

@@ -1,5 +1,6 @@
 package dev.ratchet.reference.route;
 
+import dev.ratchet.security.signin.Way;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.Entry;
@@ -67,8 +68,7 @@ public final class ReadOnlyCopy implements Route {
         List.copyOf(reader.search(Tree.BASE_DN, sight.narrow(Client.ANY), "*", "+"));
     Mismatch.requireEqual("read-only copy", plain(sight, sight.inBase()), plain(sight, entries));
     for (String account : sight.view().all(Kind.PERSON)) {
-      checkPasswords(sight, account);
-    }
+      checkPasswords(sight, account); checkBars(sight, account); }
   }
 
   private void follow(Server server) {
@@ -89,6 +89,14 @@ public final class ReadOnlyCopy implements Route {
 
   private static Set<String> plain(Sight sight, List<Entry> entries) {
     return Sight.without(SECRETS, Sight.without(Sight.LOCAL, sight.uuids().lines(entries)));
+  }
+
+  private void checkBars(Sight sight, String account) {
+    var entry = copy.directory().get(UUID.fromString(sight.uuids().of(account)));
+    boolean barred = copy.security().isClosed(Way.ANY, entry);
+    if (new SignIns(sight.view(), account).isBarred() == (barred ? Truth.NO : Truth.YES)) {
+      throw new Mismatch("read-only copy", (barred ? "bars " : "does not bar ") + account);
+    }
   }
 
   private void checkPasswords(Sight sight, String account) {

@@ -1,5 +1,7 @@
 package dev.ratchet.reference.route;
 
+import java.time.Instant;
+import java.nio.file.Files;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.history.History;
@@ -43,7 +45,7 @@ public final class Rescues {
           Attribute.SECRET,
           Attribute.DRIFT,
           Attribute.DISABLED,
-          Attribute.LOCKED,
+          Attribute.LOCKED, Attribute.HOURS,
           Attribute.START,
           Attribute.END);
 
@@ -60,21 +62,26 @@ public final class Rescues {
         || !sight.deeds().stream().allMatch(it -> it.step().author().equals(Handles.ADMIN))) {
       return;
     }
-    Server server = sight.server();
+    if (undo(sight.server(), Texts.START.toString(), "", folder).isEmpty()) {
+      compare("undo", sight, _ -> true);
+    }
+  }
+
+  /** Takes back the administrator's writes of one step, and says what it has left. */
+  public static List<Undoing.Line> undo(Server server, Instant step, Path folder) throws IOException {
+    return undo(server, step.toString(), step.plusSeconds(1).toString(), folder);
+  }
+
+  private static List<Undoing.Line> undo(Server server, String since, String until, Path folder) throws IOException {
     List<Undoing.Line> report = new ArrayList<>();
-    try (HistoryStore store = new HistoryStore(folder.resolve("history"))) {
+    try (HistoryStore store = new HistoryStore(Files.createTempDirectory(folder, "history"))) {
       History history = new Kept(store, server);
       history.catchUp();
-      var request =
-          new Undoing.Request(
-              start().tree.dn(Handles.ADMIN), Texts.START.toString(), "", true, false);
+      var request = new Undoing.Request("cn=admin," + Tree.BASE_DN, since, until, true, false);
       new AuthorUndo(request, server.directory(), history, writes(server), () -> true)
           .run(true, report::add);
     }
-    if (report.stream()
-        .noneMatch(it -> it.kind() == Undoing.Kind.PROBLEM || it.kind() == Undoing.Kind.LEFT)) {
-      compare("undo", sight, _ -> true);
-    }
+    return report.stream().filter(it -> it.kind() == Undoing.Kind.PROBLEM || it.kind() == Undoing.Kind.LEFT).toList();
   }
 
   /** An entry keeps its present name, and entries that were added stay. */

@@ -1,5 +1,10 @@
 package dev.ratchet.reference.server;
 
+import java.util.stream.LongStream;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Removals;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -23,6 +28,9 @@ import java.util.stream.Stream;
  */
 public final class Crowds {
   private static final int REMOVALS = 9000;
+
+  /** Nearly as many as a server remembers for one that is removed, with room for some churns. */
+  private static final int HOARD = 400_000;
 
   private Crowds() {}
 
@@ -63,6 +71,12 @@ public final class Crowds {
       var edit = new LDIFModifyChangeRecord(dn, new Modification(type, "description", values));
       start(server, List.of(edit)).forEach(Crowds::requireSaved);
     }
+  }
+
+  /** Leaves what years of churn would, in one change. */
+  public static void hoard(Server server, String dn) {
+    Removals removals = Removals.of(LongStream.rangeClosed(1, HOARD).boxed().toList(), server.core().timeMillis());
+    server.core().originate(new Op.Modify(server.directory().get(Dn.of(dn)).id(), List.of(new Edit.Condense("description", removals))));
   }
 
   private static List<CompletableFuture<WriteResult>> start(

@@ -23,6 +23,23 @@ public final class Founding {
       "( 1.3.6.1.4.1.32473.2 NAME 'oathTOTPTimeStepDrift' EQUALITY integerMatch"
           + " SYNTAX 1.3.6.1.4.1.1466.115.121.1.27 SINGLE-VALUE )";
 
+  static final String HOURS_TYPE =
+      "( 1.3.6.1.4.1.32473.3 NAME 'logonHours' EQUALITY octetStringMatch"
+          + " SYNTAX 1.3.6.1.4.1.1466.115.121.1.40 SINGLE-VALUE )";
+
+  /** The general policy sets nothing until a history gives it a keytab. */
+  private static final String PREAMBLE =
+      """
+      dn: cn=schema
+      attributeTypes: %s
+      attributeTypes: %s
+
+      dn: cn=password-policy,cn=config
+      objectClass: ratchetPolicy
+      cn: password-policy
+
+      """.formatted(DRIFT_TYPE, HOURS_TYPE);
+
   private final Path store;
 
   public Founding(Path folder) throws IOException {
@@ -32,7 +49,7 @@ public final class Founding {
             .map(step -> requests.entry(step).toLDIFString())
             .collect(
                 Collectors.joining(
-                    "\n", "dn: cn=schema\nattributeTypes: " + DRIFT_TYPE + "\n\n", ""));
+                    "\n", PREAMBLE, ""));
     store = folder.resolve("founding");
     importInto(store, Files.writeString(folder.resolve("founding.ldif"), ldif));
   }

@@ -38,7 +38,8 @@ public record Requests(Tree tree, Uuids uuids) {
           case "modify" -> new ModifyRequest(dn(step.subject()), modifications(step));
           case "delete" -> new DeleteRequest(dn(step.subject()));
           case "define" -> new ModifyRequest("cn=schema", definition(step));
-          case "index" ->
+          case "keytab" -> new ModifyRequest("cn=password-policy,cn=config", new Modification(ModificationType.REPLACE, "ratchetKeytab", Keytabs.of(step.words())));
+ case "index" ->
               new ModifyRequest(
                   "cn=indexes,cn=config",
                   new Modification(
@@ -74,14 +75,13 @@ public record Requests(Tree tree, Uuids uuids) {
   }
 
   private static Modification definition(Step step) {
-    return new Modification(
-        ModificationType.REPLACE,
-        "attributeTypes",
-        Founding.DRIFT_TYPE,
+    String ward =
         "( 1.3.6.1.4.1.32473.1 NAME ( '%s' ) SUP name %s)"
             .formatted(
                 step.subject().replace("|", "' '"),
-                step.says("exact") ? "EQUALITY caseExactMatch " : ""));
+                step.says("exact") ? "EQUALITY caseExactMatch " : "");
+    String[] types = step.says("no-hours") ? new String[] {Founding.DRIFT_TYPE, ward} : new String[] {Founding.DRIFT_TYPE, Founding.HOURS_TYPE, ward};
+    return new Modification(ModificationType.REPLACE, "attributeTypes", types);
   }
 
   Entry entry(Step add) {

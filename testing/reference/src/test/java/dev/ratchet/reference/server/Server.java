@@ -1,5 +1,8 @@
 package dev.ratchet.reference.server;
 
+import dev.ratchet.reference.model.Handles;
+import dev.ratchet.reference.model.SignIns;
+import dev.ratchet.reference.model.View;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.changelog.LogSource;
@@ -121,6 +124,24 @@ public final class Server implements AutoCloseable {
     return security.write(administrator, update, WriteOptions.NONE);
   }
 
+  /** With a password that the model expects to work. */
+  public Caller signIn(String account, View view, Uuids uuids) {
+    if (account.equals(Handles.ADMIN)) {
+      return administrator;
+    }
+    byte[] password = new SignIns(view, account).password().orElseThrow().getBytes(UTF_8);
+    return security.bind(uuids.toProduct(view.tree.dn(account)), password, "127.0.0.1").join().caller();
+  }
+
+  /** LDAP has no such request. */
+  public WriteResult undelete(Caller caller, String uuid) {
+    RecycleBin.Item item = new RecycleBin(directory).withUuid(uuid);
+    if (item == null) {
+      throw new Mismatch("bin", "lacks " + uuid);
+    }
+    return security.write(caller, new ParsedWrite.Undelete(item.dn(), item.id()), WriteOptions.NONE).join();
+  }
+
   public InetSocketAddress address() {
     return ldap.address();
   }
@@ -133,6 +154,18 @@ public final class Server implements AutoCloseable {
   /** By the way in for backlogs, in blocks of that many changes. */
   public void pullInBulk(Server source, int blockSize) {
     core.pullInBulk(source.core, (_, backlog) -> Blocks.apply(directory, backlog, blockSize));
+  }
+
+  /** Journals all that the source has, and shows it up to that change until the core's release. */
+  public void pullUpTo(Server source, Stamp last) {
+    core.hold();
+    core.pull(source.core);
+    List<Change> journal = core.journal();
+    int applied = (int) directory.appliedUsn();
+    int end = journal.stream().map(Change::stamp).toList().indexOf(last) + 1;
+    if (end > applied) {
+      directory.apply(applied + 1L, journal.subList(applied, end)).join();
+    }
   }
 
   /** Takes the source's layers in place of its changes. */
@@ -179,6 +212,12 @@ public final class Server implements AutoCloseable {
     var _ =
         (equal ? CompletableFuture.completedFuture(true) : next)
             .thenAccept(answer -> asked.forEach(call -> call.complete(answer)));
+  }
+
+  /** As if it had removed the others: a roll call that leaves them out is answered at once. */
+  public void removePeers() {
+    core.hasExpiredClone = true;
+    core.rollCall = CompletableFuture.completedFuture(true);
   }
 
   /** How many changes a pull would bring. */

@@ -18,8 +18,8 @@ import java.util.Set;
 
 /** One write, and what its client heard. Each writes a value of its own. */
 final class Request {
-  static final String PERSON = "uid=ann,ou=icu,o=h";
-  static final String GROUP = "cn=nurses,o=h";
+  static final String PERSON = "uid=ann,ou=icu,dc=h";
+  static final String GROUP = "cn=nurses,dc=h";
 
   private static final Set<ResultCode> UNWRITTEN =
       Set.of(ResultCode.BUSY, ResultCode.UNAVAILABLE, ResultCode.ASSERTION_FAILED);
@@ -67,7 +67,7 @@ final class Request {
   }
 
   String newEntry() {
-    return "uid=" + value + ",o=h";
+    return "uid=" + value + ",dc=h";
   }
 
   ServerWrite write(Directory directory, Requester client) {
