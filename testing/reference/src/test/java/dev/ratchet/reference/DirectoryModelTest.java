@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Real servers against the model. docs/model.md says how to run it, and how to read a failure. */
 @Execution(ExecutionMode.CONCURRENT)
 class DirectoryModelTest {
-  private static final int FIXED_SEEDS = 48;
+  private static final int FIXED_SEEDS = 60;
 
   @TempDir static Path scratch;
   private static Founding founding;

@@ -38,7 +38,7 @@ public final class Draw {
   /** The highest number in a handle. */
   private int handles = 3;
 
-  private int churns;
+  private final List<String> churned = new ArrayList<>();
   private View view;
 
   private Draw(long seed) {
@@ -47,6 +47,8 @@ public final class Draw {
     List<Theme> themes = new ArrayList<>(List.of(all.get(Math.floorMod(seed, all.size()))));
     while (dice.oneIn(2)) {
       themes.add(dice.pick(all.stream().filter(Theme::isQuick).toList()));
+      // Its own theme stays the main one.
+      themes.add(themes.getFirst());
     }
     for (Theme theme : themes) {
       verbs.addAll(theme.verbs);
@@ -80,6 +82,9 @@ public final class Draw {
       take(server + " index " + dice.pick(List.of("description", "shadowMax", "sshPublicKey")));
     } else if (!rules.isEmpty() && dice.oneIn(entries(this::isRule).isEmpty() ? 3 : 20)) {
       take(server + " " + rule(server));
+    } else if (view.all(Kind.PERSON).size() < 2 && dice.oneIn(2)) {
+      // Deletes would otherwise leave the rest of the history nothing to be about.
+      act("undelete", server);
     } else {
       act(dice.pick(verbs), server);
     }
@@ -142,7 +147,7 @@ public final class Draw {
       case "keytab" -> "keytab " + keytabParts();
       case "wait-long" -> "wait 2";
       case "wait" -> verb;
-      default -> modify(entry(it -> !isRule(it) && !chosen(Kind.of(it)).isEmpty()), server);
+      default -> modify(entryToEdit(), server);
     };
   }
 
@@ -153,11 +158,19 @@ public final class Draw {
             .formatted(++handles, entry(Kind.UNIT::has), dice.oneIn(2) ? 4200 : 1100);
   }
 
+  private String entryToEdit() {
+    return !churned.isEmpty() && !dice.oneIn(4)
+        ? churned.getLast()
+        : entry(it -> !isRule(it) && !chosen(Kind.of(it)).isEmpty());
+  }
+
   /** Only the first may be a hoard, so that no entry runs out of room. */
   private String churn(String server) {
-    return churns++ < 2
-        ? "churn " + entry(Kind.PERSON::has) + (churns == 1 && dice.oneIn(3) ? " hoard" : "")
-        : request("modify", server);
+    if (churned.size() == 2 || (churned.size() == 1 && steps.size() < STEPS / 2)) {
+      return request("modify", server);
+    }
+    churned.add(entry(Kind.PERSON::has));
+    return "churn " + churned.getLast() + (churned.size() == 1 && dice.oneIn(2) ? " hoard" : "");
   }
 
   private String keytabParts() {

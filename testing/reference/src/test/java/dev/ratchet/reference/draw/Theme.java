@@ -37,7 +37,7 @@ enum Theme {
       "r +ratchetRole=group-owner",
       "r +ratchetRole=group-owner"),
   READ_RULES(
-      "modify modify modify modify rename rename delete-unit undelete", "member manager description",
+      "modify modify rename", "member manager description",
       "w SCOPE +ratchetAttribute=description",
       "h MEMBER SCOPE",
       "h MEMBER SCOPE +ratchetAttribute=description",
@@ -54,7 +54,8 @@ enum Theme {
       "modify modify add rename delete undelete keytab",
       "uid sAMAccountName userPrincipalName",
       "r MEMBER +ratchetRole=help-desk"),
-  CROWDS("crowd add-unit rename-unit delete-unit add rename undelete", "member manager"),
+  HIDDEN_UNITS("modify modify modify modify delete-unit undelete", "member manager seeAlso", "h MEMBER SCOPE"),
+ CROWDS("crowd add-unit rename-unit delete-unit add rename undelete", "member manager"),
   REMOVALS("churn heal modify modify modify modify modify modify modify modify", "description displayName");
 
   final List<String> verbs;

@@ -1,5 +1,6 @@
 package dev.ratchet.reference.play;
 
+import dev.ratchet.reference.route.Desks;
 import dev.ratchet.reconcile.api.Undoing;
 import dev.ratchet.reference.model.Deed;
 import dev.ratchet.reference.route.Names;
@@ -101,7 +102,7 @@ final class Play implements AutoCloseable {
             new Polls(),
             new Feeds(),
             new Exports(folder),
-            new Readers(folder), new Names(),
+            new Readers(), new Desks(folder), new Names(),
             new Sessions(),
             new Accounts(),
             new Histories(folder),

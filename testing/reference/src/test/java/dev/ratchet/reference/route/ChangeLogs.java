@@ -50,8 +50,7 @@ public final class ChangeLogs implements Route, Cuts {
   /** A record has no values of an attribute that has lost its definition. */
   private record Reading(long number, boolean withHours) {}
 
-  private final Path scratch;
-  private final Map<String, HistoryStore> stores = new HashMap<>();
+  private final KeptHistories histories;
   private final List<byte[]> cuts = new ArrayList<>();
   private final Map<Reading, String> meanings = new HashMap<>();
 
@@ -62,7 +61,7 @@ public final class ChangeLogs implements Route, Cuts {
   private boolean isRedefined;
 
   public ChangeLogs(Path scratch) {
-    this.scratch = scratch;
+    histories = new KeptHistories(scratch);
   }
 
   @Override
@@ -72,10 +71,7 @@ public final class ChangeLogs implements Route, Cuts {
       return;
     }
     needed = server.stamps();
-    if (!stores.containsKey(sight.name())) {
-      stores.put(sight.name(), new HistoryStore(Files.createTempDirectory(scratch, "log")));
-    }
-    HistoryStore store = stores.get(sight.name());
+    HistoryStore store = histories.of(sight);
     Publisher publisher =
         new Publisher(server.directory(), new Rescues.Kept(store, server), this, 1, false);
     int count = dice.oneIn(2) && !sight.model().hasCrowd() ? 1 + dice.below(4) : 5000;
@@ -176,12 +172,6 @@ public final class ChangeLogs implements Route, Cuts {
 
   @Override
   public void close() {
-    for (HistoryStore store : stores.values()) {
-      try {
-        store.close();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
+    histories.close();
   }
 }

@@ -32,7 +32,7 @@ public record Exports(Path scratch) implements Route {
 
   @Override
   public void check(Sight sight, Dice dice) throws Exception {
-    if (!dice.oneIn(6) || sight.model().hasCrowd()) {
+    if (!(dice.oneIn(6) || followsEditOfToken(sight)) || sight.model().hasCrowd()) {
       return;
     }
     Path folder = Files.createTempDirectory(scratch, "export");
@@ -56,6 +56,14 @@ public record Exports(Path scratch) implements Route {
         Mismatch.requireEqual("import", searched, modelled(sight, imported));
       }
     }
+  }
+
+  /** Only an export shows whether a drift counts, unless a code is spent on that. */
+  private static boolean followsEditOfToken(Sight sight) {
+    return sight.deeds().reversed().stream()
+        .limit(1)
+        .flatMap(deed -> deed.step().edits().stream())
+        .anyMatch(edit -> edit.attribute() == Attribute.SECRET || edit.attribute() == Attribute.DRIFT);
   }
 
   /** An export leaves out a drift that no longer counts. */

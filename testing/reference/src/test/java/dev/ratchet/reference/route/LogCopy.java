@@ -77,7 +77,10 @@ final class LogCopy {
     if (change.deleteOldRDN()) {
       name(entry, old.getRDN(), ModificationType.DELETE, schema);
     }
-    name(entry, new RDN(change.getNewRDN()), ModificationType.ADD, schema);
+    // A mere move leaves the naming value in the spelling that it has.
+    if (change.deleteOldRDN() || !old.getRDNString().equals(change.getNewRDN())) {
+      name(entry, new RDN(change.getNewRDN()), ModificationType.ADD, schema);
+    }
     String parent = Objects.requireNonNullElse(change.getNewSuperior(), old.getParentString());
     entry.setDN(change.getNewRDN() + "," + parent);
   }

@@ -1,6 +1,5 @@
 package dev.ratchet.reference.route;
 
-import java.nio.file.Path;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPResult;
@@ -27,12 +26,6 @@ import java.util.stream.Stream;
 public final class Readers implements Route {
   private final Filters filters = new Filters(false);
   private final Map<String, Feeds> feeds = new HashMap<>();
-
-  private final Path scratch;
-
-  public Readers(Path scratch) {
-    this.scratch = scratch;
-  }
 
   @Override
   public void check(Sight sight, Dice dice) throws LDAPException, IOException {
@@ -63,8 +56,7 @@ public final class Readers implements Route {
         view.all(Kind.GROUP).forEach(group -> probe(own, reader, group + " -member=base"));
         probe(own, reader, dice.pick(view.all(Kind.PERSON)) + " -description=none");
       }
-      new Desks(sight, reader, scratch).check(dice);
- boolean delegate = new Rights(view, reader).isAdministrator() == Truth.NO;
+      boolean delegate = new Rights(view, reader).isAdministrator() == Truth.NO;
       feeds.computeIfAbsent(reader, _ -> new Feeds()).check(own, dice, delegate);
     }
   }
