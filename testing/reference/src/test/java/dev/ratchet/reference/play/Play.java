@@ -229,6 +229,10 @@ final class Play implements AutoCloseable {
   }
 
   private void request(Step step, View view, List<Deed> known, int expected) throws Exception {
+    Server server = servers.get(step.server());
+    if (style.announces() && step.verb().equals("modify") && servers.values().stream().allMatch(it -> server.backlogFrom(it) == 0)) {
+      server.announce(uuids.of(step.subject()));
+    }
     Requests requests = new Requests(view.tree, uuids);
     Callable<LDAPResult> send =
         () ->
@@ -248,7 +252,7 @@ final class Play implements AutoCloseable {
       learn(step.server(), step.subject(), requests.newDn(step));
       if (Handles.Kind.CROWD.has(step.subject())) {
         int count = Integer.parseInt(step.words().getLast());
-        Crowds.addBeside(servers.get(step.server()), requests.newDn(step), count);
+        Crowds.addBeside(server, requests.newDn(step), count);
       }
     }
   }

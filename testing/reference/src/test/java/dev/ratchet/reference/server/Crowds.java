@@ -40,7 +40,7 @@ public final class Crowds {
                 "extensibleObject",
                 "organizationalRole",
                 "groupOfURLs",
-                "ratchetContainer",
+                "ratchetContainer", "domain",
                 "person")
             .map(name -> Filter.createEqualityFilter("objectClass", name))
             .toList();

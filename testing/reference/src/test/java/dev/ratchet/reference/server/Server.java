@@ -1,5 +1,9 @@
 package dev.ratchet.reference.server;
 
+import java.util.UUID;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Cell;
+import dev.ratchet.model.WriteNotice;
 import dev.ratchet.reference.model.Handles;
 import dev.ratchet.reference.model.SignIns;
 import dev.ratchet.reference.model.View;
@@ -149,6 +153,7 @@ public final class Server implements AutoCloseable {
   public void setClock(Instant time) {
     now.set(time.toEpochMilli());
     core.now = time.toEpochMilli();
+ core.notices = List.of();
   }
 
   /** By the way in for backlogs, in blocks of that many changes. */
@@ -218,6 +223,13 @@ public final class Server implements AutoCloseable {
   public void removePeers() {
     core.hasExpiredClone = true;
     core.rollCall = CompletableFuture.completedFuture(true);
+  }
+
+  /** As if every site had heard that this server is about to write the entry on a condition. */
+  public void announce(String uuid) {
+    if (directory.get(UUID.fromString(uuid)) instanceof Entry entry) {
+      core.notices = List.of(new WriteNotice(new Cell(entry.id(), Cell.ALL, Cell.ALL), core.now));
+    }
   }
 
   /** How many changes a pull would bring. */
