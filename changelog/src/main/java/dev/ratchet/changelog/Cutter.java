@@ -1,5 +1,6 @@
 package dev.ratchet.changelog;
 
+import java.util.Collection;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.PastEntries;
@@ -235,6 +236,9 @@ final class Cutter {
     } else if (!loses) {
       places.put(id, to.living(from.live()));
       renamed.add(id);
+    } else {
+      // It has still taken the values that waited for that name.
+      moved.add(id);
     }
     boolean isPlain =
         !loses
@@ -334,17 +338,9 @@ final class Cutter {
   /** A consumer that goes by entryUUID must hear of each new name. */
   private void carryDescendants() {
     Set<Long> below = new LinkedHashSet<>();
-    ArrayDeque<Long> parents = new ArrayDeque<>(renamed);
-    while (parents.poll() instanceof Long parent) {
-      for (long child : directory.children(parent, MAX_ITEMS + 1)) {
-        if (below.add(child)) {
-          parents.add(child);
-        }
-      }
-      requireFew(below.size());
-    }
+    addDescendants(renamed, below);
     if (renamed.stream().anyMatch(places::isContainer)) {
-      below.addAll(places.changed());
+      Set<Long> movers = new LinkedHashSet<>(places.changed());
       // The copy may have them below a renamed entry, though the directory no longer does.
       store
           .heads()
@@ -355,10 +351,12 @@ final class Cutter {
                   head,
                   event -> {
                     if (event.kind() == Event.Kind.RENAME || event.kind() == Event.Kind.DELETE) {
-                      below.add(event.entry());
+                      movers.add(event.entry());
                     }
                     return true;
                   }));
+      addDescendants(movers.stream().filter(id -> places.isAtOrBelow(id, renamed)).toList(), below);
+      below.addAll(movers);
     }
     for (long id : below) {
       carry(id, nowMillis);
@@ -366,6 +364,18 @@ final class Cutter {
       if (places.isAtOrBelow(id, renamed)) {
         moved.add(id);
       }
+    }
+  }
+
+  private void addDescendants(Collection<Long> tops, Set<Long> below) {
+    ArrayDeque<Long> parents = new ArrayDeque<>(tops);
+    while (parents.poll() instanceof Long parent) {
+      for (long child : directory.children(parent, MAX_ITEMS + 1)) {
+        if (below.add(child)) {
+          parents.add(child);
+        }
+      }
+      requireFew(below.size());
     }
   }
 
