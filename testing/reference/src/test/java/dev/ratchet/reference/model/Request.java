@@ -88,9 +88,11 @@ final class Request {
   }
 
   private boolean isSwap(Edit edit) {
+    boolean isNumber = edit.attribute().syntax == Attribute.Syntax.NUMBER;
     return edit.kind() == Edit.Kind.DELETE
         && step.edits().stream()
-            .anyMatch(it -> it.kind() == Edit.Kind.ADD && it.attribute() == edit.attribute());
+            .filter(it -> it.attribute() == edit.attribute() && !it.values().isEmpty())
+            .anyMatch(it -> it.kind() == Edit.Kind.ADD || (isNumber && it.kind() == Edit.Kind.REPLACE));
   }
 
   private void edit() {
