@@ -33,6 +33,7 @@ public final class Draw {
   private final List<String> rules = new ArrayList<>();
   private final List<String> servers;
   private final int stepsPerPull;
+ private final boolean hoards;
   private final List<String> recent = new ArrayList<>(List.of("g1", "p3"));
 
   /** The highest number in a handle. */
@@ -45,18 +46,20 @@ public final class Draw {
     dice = new Dice(seed);
     List<Theme> all = List.of(Theme.values());
     List<Theme> themes = new ArrayList<>(List.of(all.get(Math.floorMod(seed, all.size()))));
-    while (dice.oneIn(2)) {
-      themes.add(dice.pick(all.stream().filter(Theme::isQuick).toList()));
+    // Removals are forgotten only after many writes of one attribute.
+    boolean isPure = themes.getFirst() == Theme.REMOVALS;
+    while (!isPure && dice.oneIn(2)) { themes.add(dice.pick(all.stream().filter(Theme::isQuick).toList()));
       // Its own theme stays the main one.
       themes.add(themes.getFirst());
     }
     for (Theme theme : themes) {
       verbs.addAll(theme.verbs);
-      attributes.addAll(dice.oneIn(2) ? theme.attributes : dice.some(theme.attributes, 2));
+      attributes.addAll(isPure || dice.oneIn(2) ? theme.attributes : dice.some(theme.attributes, 2));
       rules.addAll(theme.rules);
     }
     servers = Model.SERVERS.subList(0, 2 + dice.below(2));
     stepsPerPull = 3 + dice.below(8);
+ hoards = isPure && !dice.oneIn(3);
   }
 
   public static List<Step> history(long seed) {
@@ -71,7 +74,7 @@ public final class Draw {
     String server = dice.pick(servers);
     view = model.view(server);
     if (dice.oneIn(stepsPerPull)) {
-      String other = dice.pick(servers.stream().filter(it -> !it.equals(server)).toList());
+      String other = otherThan(server);
       take(server + " pull " + other);
       if (dice.oneIn(2)) {
         take(other + " pull " + server);
@@ -106,7 +109,7 @@ public final class Draw {
 
   /** Another server moves an entry that is just being deleted. */
   private void moveUnaware(String entry, String deleter) {
-    String server = dice.pick(servers.stream().filter(it -> !it.equals(deleter)).toList());
+    String server = otherThan(deleter);
     view = model.view(server);
     if (ORDINARY.contains(Kind.of(entry))) {
       take(server + " " + rename(entry));
@@ -164,13 +167,20 @@ public final class Draw {
         : entry(it -> !isRule(it) && !chosen(Kind.of(it)).isEmpty());
   }
 
-  /** Only the first may be a hoard, so that no entry runs out of room. */
+  /** Real churns are slow. A history of hoards has many, and its first is nearly a full one. */
   private String churn(String server) {
-    if (churned.size() == 2 || (churned.size() == 1 && steps.size() < STEPS / 2)) {
+    if (!hoards && churned.size() == 2) {
       return request("modify", server);
     }
-    churned.add(entry(Kind.PERSON::has));
-    return "churn " + churned.getLast() + (churned.size() == 1 && dice.oneIn(2) ? " hoard" : "");
+    String entry = entry(Kind.PERSON::has);
+    String other = otherThan(server);
+    take(other + " modify " + entry + " +description=" + other + steps.size());
+    churned.add(entry);
+    return "churn " + entry + (!hoards ? "" : churned.size() == 1 ? " hoard 400000" : " hoard 9000");
+  }
+
+  private String otherThan(String server) {
+    return dice.pick(servers.stream().filter(it -> !it.equals(server)).toList());
   }
 
   private String keytabParts() {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Drops steps, and words of steps, for as long as a history still fails. Rules and crowds stay
+ * Drops steps, and words of steps, for as long as a history still fails. Rules, crowds and hoards stay
  * whole.
  */
 public final class Shrinker {
@@ -44,7 +44,7 @@ public final class Shrinker {
 
   private void dropWords() {
     for (int at = 0; at < steps.size(); at++) {
-      if (steps.get(at).toString().matches(".*(,config|add k).*")) {
+      if (steps.get(at).toString().matches(".*(,config|add k|hoard).*")) {
         continue;
       }
       int first = steps.get(at).verb().equals("modify") ? 1 : LEAST_WORDS;

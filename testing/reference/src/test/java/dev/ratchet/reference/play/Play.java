@@ -294,7 +294,7 @@ final class Play implements AutoCloseable {
 
   private LDAPResult churn(Step step, String dn) throws LDAPException {
     if (step.says("hoard")) {
-      Crowds.hoard(servers.get(step.server()), dn);
+      Crowds.hoard(servers.get(step.server()), dn, Integer.parseInt(step.words().getLast()));
     } else {
       Crowds.churn(servers.get(step.server()), dn);
     }

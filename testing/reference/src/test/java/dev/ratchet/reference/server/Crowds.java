@@ -29,8 +29,7 @@ import java.util.stream.Stream;
 public final class Crowds {
   private static final int REMOVALS = 9000;
 
-  /** Nearly as many as a server remembers for one that is removed, with room for some churns. */
-  private static final int HOARD = 400_000;
+  
 
   private Crowds() {}
 
@@ -73,9 +72,9 @@ public final class Crowds {
     }
   }
 
-  /** Leaves what years of churn would, in one change. */
-  public static void hoard(Server server, String dn) {
-    Removals removals = Removals.of(LongStream.rangeClosed(1, HOARD).boxed().toList(), server.core().timeMillis());
+  /** Leaves that many removals, as a long churn would, in one change. */
+  public static void hoard(Server server, String dn, int count) {
+    Removals removals = Removals.of(LongStream.rangeClosed(1, count).boxed().toList(), server.core().timeMillis());
     server.core().originate(new Op.Modify(server.directory().get(Dn.of(dn)).id(), List.of(new Edit.Condense("description", removals))));
   }
 
