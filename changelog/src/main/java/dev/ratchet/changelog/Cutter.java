@@ -1,6 +1,5 @@
 package dev.ratchet.changelog;
 
-import java.util.Collection;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.PastEntries;
@@ -20,6 +19,7 @@ import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Name;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

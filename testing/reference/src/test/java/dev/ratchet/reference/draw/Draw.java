@@ -33,7 +33,7 @@ public final class Draw {
   private final List<String> rules = new ArrayList<>();
   private final List<String> servers;
   private final int stepsPerPull;
- private final boolean hoards;
+  private final boolean hoards;
   private final List<String> recent = new ArrayList<>(List.of("g1", "p3"));
 
   /** The highest number in a handle. */
@@ -48,18 +48,20 @@ public final class Draw {
     List<Theme> themes = new ArrayList<>(List.of(all.get(Math.floorMod(seed, all.size()))));
     // Removals are forgotten only after many writes of one attribute.
     boolean isPure = themes.getFirst() == Theme.REMOVALS;
-    while (!isPure && dice.oneIn(2)) { themes.add(dice.pick(all.stream().filter(Theme::isQuick).toList()));
+    while (!isPure && dice.oneIn(2)) {
+      themes.add(dice.pick(all.stream().filter(Theme::isQuick).toList()));
       // Its own theme stays the main one.
       themes.add(themes.getFirst());
     }
     for (Theme theme : themes) {
       verbs.addAll(theme.verbs);
-      attributes.addAll(isPure || dice.oneIn(2) ? theme.attributes : dice.some(theme.attributes, 2));
+      attributes.addAll(
+          isPure || dice.oneIn(2) ? theme.attributes : dice.some(theme.attributes, 2));
       rules.addAll(theme.rules);
     }
     servers = Model.SERVERS.subList(0, 2 + dice.below(2));
     stepsPerPull = 3 + dice.below(8);
- hoards = isPure && !dice.oneIn(3);
+    hoards = isPure && !dice.oneIn(3);
   }
 
   public static List<Step> history(long seed) {
@@ -176,7 +178,9 @@ public final class Draw {
     String other = otherThan(server);
     take(other + " modify " + entry + " +description=" + other + steps.size());
     churned.add(entry);
-    return "churn " + entry + (!hoards ? "" : churned.size() == 1 ? " hoard 400000" : " hoard 9000");
+    return "churn "
+        + entry
+        + (!hoards ? "" : churned.size() == 1 ? " hoard 400000" : " hoard 9000");
   }
 
   private String otherThan(String server) {

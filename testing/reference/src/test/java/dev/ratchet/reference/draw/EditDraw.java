@@ -1,6 +1,5 @@
 package dev.ratchet.reference.draw;
 
-import dev.ratchet.reference.model.AccountNames;
 import static dev.ratchet.reference.model.Attribute.CN;
 import static dev.ratchet.reference.model.Attribute.COUNTER;
 import static dev.ratchet.reference.model.Attribute.DESCRIPTION;
@@ -20,6 +19,7 @@ import static dev.ratchet.reference.model.Attribute.START;
 import static dev.ratchet.reference.model.Attribute.UID;
 import static dev.ratchet.reference.model.Attribute.UNIQUE_MEMBER;
 
+import dev.ratchet.reference.model.AccountNames;
 import dev.ratchet.reference.model.Attribute;
 import dev.ratchet.reference.model.Handles.Kind;
 import dev.ratchet.reference.model.SignIns;
@@ -58,7 +58,10 @@ final class EditDraw {
               Attribute.LOCKED,
               Attribute.SECRET,
               Attribute.DRIFT,
-              Attribute.HOURS, Attribute.LOGON_NAME, Attribute.PRINCIPAL, Attribute.WARD);
+              Attribute.HOURS,
+              Attribute.LOGON_NAME,
+              Attribute.PRINCIPAL,
+              Attribute.WARD);
       case UNIT -> List.of(OU, DESCRIPTION, SEE_ALSO);
       case GROUP ->
           List.of(

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Drops steps, and words of steps, for as long as a history still fails. Rules, crowds and hoards stay
- * whole.
+ * Drops steps, and words of steps, for as long as a history still fails. Rules, crowds and hoards
+ * stay whole.
  */
 public final class Shrinker {
   /** A step needs its subject and its name, or its first edit. */

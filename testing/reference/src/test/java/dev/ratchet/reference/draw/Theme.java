@@ -8,7 +8,9 @@ import java.util.stream.Stream;
 /** What a history is about. A seed mixes a few, so that features meet and writes still collide. */
 @SuppressWarnings("ImmutableEnumChecker") // The lists are unmodifiable.
 enum Theme {
-  VALUES("modify modify modify modify modify undo", "description mail displayName shadowMax sshPublicKey memberUid"),
+  VALUES(
+      "modify modify modify modify modify undo",
+      "description mail displayName shadowMax sshPublicKey memberUid"),
   NAMES("add rename rename delete undelete modify", "uid ou cn"),
   UNITS("add-unit add rename-unit delete-unit undelete", "seeAlso"),
   REFERENCES("modify modify add rename delete undelete", "manager seeAlso member uniqueMember"),
@@ -37,7 +39,8 @@ enum Theme {
       "r +ratchetRole=group-owner",
       "r +ratchetRole=group-owner"),
   READ_RULES(
-      "modify modify rename", "member manager description",
+      "modify modify rename",
+      "member manager description",
       "w SCOPE +ratchetAttribute=description",
       "h MEMBER SCOPE",
       "h MEMBER SCOPE +ratchetAttribute=description",
@@ -54,9 +57,14 @@ enum Theme {
       "modify modify add rename delete undelete keytab",
       "uid sAMAccountName userPrincipalName",
       "r MEMBER +ratchetRole=help-desk"),
-  HIDDEN_UNITS("modify modify modify modify delete-unit undelete", "member manager seeAlso", "h MEMBER SCOPE"),
- CROWDS("crowd add-unit rename-unit delete-unit add rename undelete", "member manager"),
-  REMOVALS("churn heal modify modify modify modify modify modify modify modify", "description displayName");
+  HIDDEN_UNITS(
+      "modify modify modify modify delete-unit undelete",
+      "member manager seeAlso",
+      "h MEMBER SCOPE"),
+  CROWDS("crowd add-unit rename-unit delete-unit add rename undelete", "member manager"),
+  REMOVALS(
+      "churn heal modify modify modify modify modify modify modify modify",
+      "description displayName");
 
   final List<String> verbs;
   final List<Attribute> attributes;

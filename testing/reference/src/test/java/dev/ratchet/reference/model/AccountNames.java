@@ -60,7 +60,9 @@ public record AccountNames(View view) {
   }
 
   private Truth hasPrincipal(String account, String name) {
-    return view.hasAny(account, Attribute.PRINCIPAL).or(view.hasAny(account, Attribute.LOGON_NAME)).holds()
+    return view.hasAny(account, Attribute.PRINCIPAL)
+            .or(view.hasAny(account, Attribute.LOGON_NAME))
+            .holds()
         ? view.has(account, Attribute.PRINCIPAL, name + "@" + DOMAIN)
         : view.has(account, Attribute.UID, name);
   }

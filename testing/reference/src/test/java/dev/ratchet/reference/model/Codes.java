@@ -1,7 +1,7 @@
 package dev.ratchet.reference.model;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One-time codes. A history gives a code by how many steps its device's clock is ahead. */
 public record Codes(View view, String account) {
@@ -35,6 +35,7 @@ public record Codes(View view, String account) {
 
   /** Whether the last of the {@code later} writes had seen all of both kinds. */
   private static boolean isFollowedByOne(List<Write> earlier, List<Write> later) {
-    return !later.isEmpty() && Stream.concat(earlier.stream(), later.stream()).allMatch(later.getLast()::saw);
+    return !later.isEmpty()
+        && Stream.concat(earlier.stream(), later.stream()).allMatch(later.getLast()::saw);
   }
 }

@@ -12,7 +12,8 @@ public record Deed(Step step, View before, View after) {
           Attribute.SECRET,
           Attribute.DRIFT,
           Attribute.MEMBER_END,
-          Attribute.URL, Attribute.HOURS,
+          Attribute.URL,
+          Attribute.HOURS,
           Attribute.WARD);
 
   public boolean concerns(String entry) {

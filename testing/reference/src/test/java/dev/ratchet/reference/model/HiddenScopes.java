@@ -9,7 +9,9 @@ public record HiddenScopes(View view, String account) {
   /** Those that are surely hidden. */
   public List<String> dns() {
     List<String> rules =
-        view.all(Kind.READ_RULE).stream().filter(it -> !view.hasHad(it, Attribute.RULE_ATTRIBUTE)).toList();
+        view.all(Kind.READ_RULE).stream()
+            .filter(it -> !view.hasHad(it, Attribute.RULE_ATTRIBUTE))
+            .toList();
     if (new Rights(view, account).isAdministrator() != Truth.NO
         || rules.stream().anyMatch(rule -> view.admits(rule, account) != Truth.NO)) {
       return List.of();
@@ -21,7 +23,8 @@ public record HiddenScopes(View view, String account) {
             scopes.accept(value.value());
           }
         })
-        .filter(scope -> view.tree.isInPlace(view.tree.name(scope).parent()) && !view.tree.wasContested(scope))
+        .filter(scope ->
+            view.tree.isInPlace(view.tree.name(scope).parent()) && !view.tree.wasContested(scope))
         .map(view.tree::dn)
         .toList();
   }

@@ -15,7 +15,9 @@ record IdleLimits(View view) {
     return longSet ? view.hasPolicy(account, Attribute.MAX_IDLE).and(Truth.MAYBE) : Truth.NO;
   }
 
-  /** A limit begins anew when it is set, unless an undo brings it back within half of its length. */
+  /**
+   * A limit begins anew when it is set, unless an undo brings it back within half of its length.
+   */
   private int earliestStart(String policy) {
     List<Write> writes = view.replaces(policy, Attribute.MAX_IDLE);
     if (IntStream.range(1, writes.size()).anyMatch(i -> !writes.get(i).saw(writes.get(i - 1)))) {

@@ -20,7 +20,8 @@ final class Meanings {
       return targets.equals(other.targets)
           ? new Meaning(targets, Stream.concat(since.stream(), other.since.stream()).toList())
           : new Meaning(
-              Stream.concat(targets.stream(), other.targets.stream()).distinct().toList(), List.of());
+              Stream.concat(targets.stream(), other.targets.stream()).distinct().toList(),
+              List.of());
     }
   }
 

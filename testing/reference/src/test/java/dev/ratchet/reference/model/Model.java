@@ -1,12 +1,12 @@
 package dev.ratchet.reference.model;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 
@@ -91,7 +91,7 @@ public final class Model {
       switch (step.verb()) {
         case "pull" -> known.get(step.server()).or(known.get(step.subject()));
         case "wait" -> hour += step.words().isEmpty() ? 1 : Integer.parseInt(step.subject());
- case "undo" -> undo(step);
+        case "undo" -> undo(step);
         case "bind" -> bind(step);
         default -> write(step);
       }
@@ -123,7 +123,10 @@ public final class Model {
 
   private void undo(Step step) {
     Undecided.unless(step.author().equals(Handles.ADMIN) && !hasHoard());
-    Undo undo = new Undo(view(step.server()), lastDeed(step.server(), step.subject()).orElseThrow(Undecided::new));
+    Undo undo =
+        new Undo(
+            view(step.server()),
+            lastDeed(step.server(), step.subject()).orElseThrow(Undecided::new));
     save(step, undo.tested, undo.facts);
   }
 

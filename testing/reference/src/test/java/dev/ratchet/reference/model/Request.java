@@ -38,7 +38,8 @@ final class Request {
       case "rename" -> rename(Name.parse(step.words().get(1)));
       case "delete" -> delete();
       case "undelete" -> undelete();
-      case "define" -> facts.add(new Fact.Defined(Handles.SCHEMA, step.says("exact"), !step.says("no-hours")));
+      case "define" ->
+          facts.add(new Fact.Defined(Handles.SCHEMA, step.says("exact"), !step.says("no-hours")));
       case "keytab" -> keytab();
       case "index" -> {}
       case "churn" -> Undecided.unless(tree.isLive(entry));
@@ -92,7 +93,8 @@ final class Request {
     return edit.kind() == Edit.Kind.DELETE
         && step.edits().stream()
             .filter(it -> it.attribute() == edit.attribute() && !it.values().isEmpty())
-            .anyMatch(it -> it.kind() == Edit.Kind.ADD || (isNumber && it.kind() == Edit.Kind.REPLACE));
+            .anyMatch(
+                it -> it.kind() == Edit.Kind.ADD || (isNumber && it.kind() == Edit.Kind.REPLACE));
   }
 
   private void edit() {

@@ -61,7 +61,7 @@ public final class Rights {
   void check(Step step) {
     String entry = step.subject();
     List<Attribute> edited = step.edits().stream().map(Edit::attribute).toList();
-    
+
     Undecided.unless(!entry.equals(account) || !edited.contains(Attribute.PASSWORD));
     if (isAdministrator().holds()) {
       return;
@@ -119,7 +119,9 @@ public final class Rights {
   }
 
   /** Whether the account has the right to make a request, whatever its values. */
- public Truth allows(Step request) { try { check(request);
+  public Truth allows(Step request) {
+    try {
+      check(request);
       return Truth.YES;
     } catch (Refused refused) {
       return Truth.NO;

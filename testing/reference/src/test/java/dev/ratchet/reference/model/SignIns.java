@@ -111,7 +111,8 @@ public record SignIns(View view, String account) {
 
   public Truth isBarred() {
     return isShutOut()
-        .or(new IdleLimits(view).bar(account)).or(isOutsideItsHours())
+        .or(new IdleLimits(view).bar(account))
+        .or(isOutsideItsHours())
         .or(anyHour(Attribute.START, view.hour + 1, Integer.MAX_VALUE))
         .or(anyHour(Attribute.END, 0, view.hour));
   }
@@ -127,7 +128,8 @@ public record SignIns(View view, String account) {
   public boolean dependsOnTime() {
     return !view.values(account, Attribute.START).isEmpty()
         || !view.values(account, Attribute.END).isEmpty()
-        || !view.values(account, Attribute.HOURS).isEmpty() || hasPolicy() != Truth.NO;
+        || !view.values(account, Attribute.HOURS).isEmpty()
+        || hasPolicy() != Truth.NO;
   }
 
   private Truth anyHour(Attribute attribute, int first, int last) {

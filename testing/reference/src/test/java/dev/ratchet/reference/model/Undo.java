@@ -28,13 +28,16 @@ final class Undo {
   Undo(View view, Deed deed) {
     Step step = deed.step();
     entry = step.subject();
-    step.edits().stream().filter(it -> it.kind() != Edit.Kind.ASSERT).forEach(it -> tested.add(it.attribute()));
+    step.edits().stream()
+        .filter(it -> it.kind() != Edit.Kind.ASSERT)
+        .forEach(it -> tested.add(it.attribute()));
     Undecided.unless(step.verb().equals("modify") && step.author().equals(Handles.ADMIN));
     Undecided.unless(PLAIN.containsAll(tested) && view.all(Handles.Kind.UNIQUE_RULE).isEmpty());
     Undecided.unless(view.factsOf(entry).equals(deed.after().factsOf(entry)));
     facts.add(new Fact.Undone(entry));
     for (Attribute attribute : tested) {
-      putBack(attribute, deed.before().sureValues(entry, attribute), view.sureValues(entry, attribute));
+      putBack(
+          attribute, deed.before().sureValues(entry, attribute), view.sureValues(entry, attribute));
     }
   }
 

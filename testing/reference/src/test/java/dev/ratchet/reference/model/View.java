@@ -125,7 +125,10 @@ public final class View {
 
   /** The writes of an attribute that merges whole, oldest first. */
   List<Write> replaces(String entry, Attribute attribute) {
-    return facts.of(entry, Fact.Wiped.class).stream().filter(it -> it.fact().attribute() == attribute).map(Said::write).toList();
+    return facts.of(entry, Fact.Wiped.class).stream()
+        .filter(it -> it.fact().attribute() == attribute)
+        .map(Said::write)
+        .toList();
   }
 
   /** The writes that gave an entry a value which it did not have. */

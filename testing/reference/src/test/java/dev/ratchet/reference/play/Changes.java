@@ -15,7 +15,13 @@ final class Changes {
 
   /** The server's journal had that length before the request. */
   void note(Deed deed, Server server, int length) {
-    made.put(deed, server.core().journal().stream().skip(length).filter(it -> !it.control()).map(Change::stamp).toList());
+    made.put(
+        deed,
+        server.core().journal().stream()
+            .skip(length)
+            .filter(it -> !it.control())
+            .map(Change::stamp)
+            .toList());
   }
 
   Stamp first(Deed deed) {

@@ -1,9 +1,5 @@
 package dev.ratchet.reference.play;
 
-import dev.ratchet.reference.route.Desks;
-import dev.ratchet.reconcile.api.Undoing;
-import dev.ratchet.reference.model.Deed;
-import dev.ratchet.reference.route.Names;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.Entry;
@@ -13,10 +9,11 @@ import com.unboundid.ldap.sdk.LDAPResult;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SimpleBindRequest;
 import com.unboundid.ldap.sdk.unboundidds.OneTimePassword;
-import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.reconcile.api.Undoing;
 import dev.ratchet.reference.draw.Dice;
 import dev.ratchet.reference.model.Attribute;
+import dev.ratchet.reference.model.Deed;
 import dev.ratchet.reference.model.Expected;
 import dev.ratchet.reference.model.Handles;
 import dev.ratchet.reference.model.Model;
@@ -27,10 +24,12 @@ import dev.ratchet.reference.model.View;
 import dev.ratchet.reference.route.Accounts;
 import dev.ratchet.reference.route.Archives;
 import dev.ratchet.reference.route.ChangeLogs;
+import dev.ratchet.reference.route.Desks;
 import dev.ratchet.reference.route.Exports;
 import dev.ratchet.reference.route.Feeds;
 import dev.ratchet.reference.route.Filters;
 import dev.ratchet.reference.route.Histories;
+import dev.ratchet.reference.route.Names;
 import dev.ratchet.reference.route.Polls;
 import dev.ratchet.reference.route.ReadOnlyCopy;
 import dev.ratchet.reference.route.Readers;
@@ -45,7 +44,6 @@ import dev.ratchet.reference.server.Mismatch;
 import dev.ratchet.reference.server.Requests;
 import dev.ratchet.reference.server.Server;
 import dev.ratchet.reference.server.Uuids;
-import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.WriteResult;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,15 +66,13 @@ final class Play implements AutoCloseable {
   /** Longer than any server leaves a chore to another. */
   private static final Duration STEP = Duration.ofSeconds(5);
 
-  
-
   /** All of a server's changes, with those that servers made of their own accord, in one hour. */
   private record Journal(Set<Stamp> changes, int hour) {}
 
   private final Model model = new Model();
   private final Map<Journal, Set<String>> shownWith = new HashMap<>();
   private final Changes changes = new Changes();
- private final Uuids uuids = new Uuids();
+  private final Uuids uuids = new Uuids();
   private final Map<String, Server> servers = new LinkedHashMap<>();
   private final Map<String, Client> admins = new HashMap<>();
   private final Founding founding;
@@ -102,7 +98,9 @@ final class Play implements AutoCloseable {
             new Polls(),
             new Feeds(),
             new Exports(folder),
-            new Readers(), new Desks(folder), new Names(),
+            new Readers(),
+            new Desks(folder),
+            new Names(),
             new Sessions(),
             new Accounts(),
             new Histories(folder),
@@ -149,7 +147,7 @@ final class Play implements AutoCloseable {
     Server server = servers.get(step.server());
     View before = model.view(step.server());
     List<Deed> known = model.deeds(step.server());
- OptionalInt expected = model.take(step);
+    OptionalInt expected = model.take(step);
     Instant hour = Texts.START.plus(Duration.ofHours(model.view(step.server()).hour));
     now = (hour.isAfter(now) ? hour : now).plus(STEP);
     servers.values().forEach(each -> each.setClock(now));
@@ -207,7 +205,10 @@ final class Play implements AutoCloseable {
         server.pullUpTo(servers.get(pull.subject()), changes.first(deed));
         Mismatch.requireNone(
             "halfway",
-            admins.get(pull.server()).search(Tree.BASE_DN, Crowds.leftOut(model, Client.ANY), "entryUUID").stream()
+            admins
+                .get(pull.server())
+                .search(Tree.BASE_DN, Crowds.leftOut(model, Client.ANY), "entryUUID")
+                .stream()
                 .map(uuids::handle)
                 .filter(deed::concerns)
                 .map("shows "::concat)
@@ -230,7 +231,9 @@ final class Play implements AutoCloseable {
 
   private void request(Step step, View view, List<Deed> known, int expected) throws Exception {
     Server server = servers.get(step.server());
-    if (style.announces() && step.verb().equals("modify") && servers.values().stream().allMatch(it -> server.backlogFrom(it) == 0)) {
+    if (style.announces()
+        && step.verb().equals("modify")
+        && servers.values().stream().allMatch(it -> server.backlogFrom(it) == 0)) {
       server.announce(uuids.of(step.subject()));
     }
     Requests requests = new Requests(view.tree, uuids);
@@ -303,13 +306,19 @@ final class Play implements AutoCloseable {
 
   private LDAPResult undelete(Step step, View view) {
     Server server = servers.get(step.server());
-    WriteResult result = server.undelete(server.signIn(step.author(), view, uuids), uuids.of(step.subject()));
+    WriteResult result =
+        server.undelete(server.signIn(step.author(), view, uuids), uuids.of(step.subject()));
     return new LDAPException(result.code(), result.message()).toLDAPResult();
   }
 
   private LDAPResult undo(Step step, List<Deed> known) throws IOException {
     Deed last = known.stream().filter(deed -> deed.concerns(step.subject())).toList().getLast();
-    Mismatch.requireNone("undo", Rescues.undo(servers.get(step.server()), changes.time(last), folder).stream().filter(line -> line.kind() == Undoing.Kind.PROBLEM).map(Object::toString).toList());
+    Mismatch.requireNone(
+        "undo",
+        Rescues.undo(servers.get(step.server()), changes.time(last), folder).stream()
+            .filter(line -> line.kind() == Undoing.Kind.PROBLEM)
+            .map(Object::toString)
+            .toList());
     return new LDAPResult(0, ResultCode.SUCCESS);
   }
 

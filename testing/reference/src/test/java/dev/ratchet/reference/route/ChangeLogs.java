@@ -26,16 +26,12 @@ import dev.ratchet.reference.server.Mismatch;
 import dev.ratchet.reference.server.Server;
 import dev.ratchet.schema.Schema;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -67,7 +63,9 @@ public final class ChangeLogs implements Route, Cuts {
   @Override
   public void check(Sight sight, Dice dice) throws IOException, LDAPException {
     Server server = sight.server();
-    if (sight.model().hasHoard() || !server.stamps().containsAll(needed) || (copy != null && dice.oneIn(2) && !isLast(sight))) {
+    if (sight.model().hasHoard()
+        || !server.stamps().containsAll(needed)
+        || (copy != null && dice.oneIn(2) && !isLast(sight))) {
       return;
     }
     needed = server.stamps();
@@ -123,7 +121,9 @@ public final class ChangeLogs implements Route, Cuts {
       for (Entry record :
           sight.client().search("cn=changelog", Filter.create("(changeNumber=*)"))) {
         String text = record.toLDIFString();
-        Reading number = new Reading(record.getAttributeValueAsLong("changeNumber"), sight.view().definesHours());
+        Reading number =
+            new Reading(
+                record.getAttributeValueAsLong("changeNumber"), sight.view().definesHours());
         Mismatch.requireEqual(
             "change number", Set.of(meanings.computeIfAbsent(number, _ -> text)), Set.of(text));
       }

@@ -1,8 +1,5 @@
 package dev.ratchet.reference.route;
 
-import dev.ratchet.reference.model.View;
-import dev.ratchet.reference.model.SignIns;
-import dev.ratchet.reference.model.Handles.Kind;
 import dev.ratchet.admin.desk.DeskView;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.history.EventText;
@@ -10,10 +7,13 @@ import dev.ratchet.history.HistoryStore;
 import dev.ratchet.history.Query;
 import dev.ratchet.history.ShownChange;
 import dev.ratchet.reference.draw.Dice;
+import dev.ratchet.reference.model.Handles.Kind;
 import dev.ratchet.reference.model.HiddenScopes;
 import dev.ratchet.reference.model.Rights;
+import dev.ratchet.reference.model.SignIns;
 import dev.ratchet.reference.model.Step;
 import dev.ratchet.reference.model.Truth;
+import dev.ratchet.reference.model.View;
 import dev.ratchet.reference.server.Mismatch;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.policy.Caller;
@@ -53,7 +53,8 @@ public final class Desks implements Route {
   private static void checkUndeletes(Sight sight, String person, Caller caller) {
     for (String entry : sight.view().tree.deleted()) {
       Step step = Step.parse("%s/%s undelete %s".formatted(sight.name(), person, entry));
-      if (new Rights(sight.view(), person).allows(step) == Truth.NO && sight.server().undelete(caller, sight.uuids().of(entry)).saved()) {
+      if (new Rights(sight.view(), person).allows(step) == Truth.NO
+          && sight.server().undelete(caller, sight.uuids().of(entry)).saved()) {
         throw new Mismatch("rights", step + " was saved");
       }
     }
@@ -83,7 +84,8 @@ public final class Desks implements Route {
   private static Stream<String> names(ShownChange change) {
     return Stream.concat(
         Stream.of(change.author(), change.oldDn(), change.newDn()),
-        change.attributes().stream().flatMap(it -> Stream.concat(it.oldValues().stream(), it.newValues().stream())));
+        change.attributes().stream()
+            .flatMap(it -> Stream.concat(it.oldValues().stream(), it.newValues().stream())));
   }
 
   private static boolean isWithin(String name, String scope) {

@@ -1,8 +1,5 @@
 package dev.ratchet.reference.route;
 
-import dev.ratchet.reference.model.Codes;
-import dev.ratchet.reference.model.Truth;
-import dev.ratchet.reference.model.Handles.Kind;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldif.DuplicateValueBehavior;
 import com.unboundid.ldif.LDIFException;
@@ -10,8 +7,11 @@ import com.unboundid.ldif.LDIFReader;
 import dev.ratchet.interop.exporting.Exporter;
 import dev.ratchet.reference.draw.Dice;
 import dev.ratchet.reference.model.Attribute;
+import dev.ratchet.reference.model.Codes;
 import dev.ratchet.reference.model.Expected;
+import dev.ratchet.reference.model.Handles.Kind;
 import dev.ratchet.reference.model.Tree;
+import dev.ratchet.reference.model.Truth;
 import dev.ratchet.reference.server.Client;
 import dev.ratchet.reference.server.Founding;
 import dev.ratchet.reference.server.Mismatch;
@@ -48,7 +48,8 @@ public record Exports(Path scratch) implements Route {
         Sight.without(DERIVED, judged(sight.storedLines(sight.inBase()))),
         modelled(sight, exported));
     checkDrifts(sight, sight.uuids().lines(exported));
- if (dice.oneIn(6)) { Founding.importInto(folder.resolve("store"), ldif);
+    if (dice.oneIn(6)) {
+      Founding.importInto(folder.resolve("store"), ldif);
       try (Server copy = new Server(folder.resolve("store"), 9);
           Client admin = Client.administrator(copy.address())) {
         copy.setClock(Instant.ofEpochMilli(now));
@@ -63,7 +64,8 @@ public record Exports(Path scratch) implements Route {
     return sight.deeds().reversed().stream()
         .limit(1)
         .flatMap(deed -> deed.step().edits().stream())
-        .anyMatch(edit -> edit.attribute() == Attribute.SECRET || edit.attribute() == Attribute.DRIFT);
+        .anyMatch(
+            edit -> edit.attribute() == Attribute.SECRET || edit.attribute() == Attribute.DRIFT);
   }
 
   /** An export leaves out a drift that no longer counts. */

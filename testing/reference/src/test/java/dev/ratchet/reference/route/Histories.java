@@ -61,7 +61,8 @@ public record Histories(Path scratch) implements Route {
 
   private static void check(Sight sight, String entry, List<ShownChange> shown) {
     List<Deed> deeds = sight.deeds().stream().filter(it -> it.concerns(entry)).toList();
-    List<String> verbs = deeds.stream().map(deed -> deed.step().verb().replace("undo", "modify")).toList();
+    List<String> verbs =
+        deeds.stream().map(deed -> deed.step().verb().replace("undo", "modify")).toList();
     if (verbs.contains("churn")) {
       return;
     } else if (!shown.stream().map(ShownChange::operation).toList().equals(verbs)) {

@@ -1,6 +1,5 @@
 package dev.ratchet.reference.route;
 
-import dev.ratchet.security.signin.Way;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.Entry;
@@ -20,6 +19,7 @@ import dev.ratchet.reference.server.Client;
 import dev.ratchet.reference.server.Mismatch;
 import dev.ratchet.reference.server.Server;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.security.signin.Way;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +68,9 @@ public final class ReadOnlyCopy implements Route {
         List.copyOf(reader.search(Tree.BASE_DN, sight.narrow(Client.ANY), "*", "+"));
     Mismatch.requireEqual("read-only copy", plain(sight, sight.inBase()), plain(sight, entries));
     for (String account : sight.view().all(Kind.PERSON)) {
-      checkPasswords(sight, account); checkBars(sight, account); }
+      checkPasswords(sight, account);
+      checkBars(sight, account);
+    }
   }
 
   private void follow(Server server) {

@@ -1,7 +1,5 @@
 package dev.ratchet.reference.route;
 
-import java.time.Instant;
-import java.nio.file.Files;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.history.History;
@@ -27,7 +25,9 @@ import dev.ratchet.reference.server.Server;
 import dev.ratchet.store.StoreSettings;
 import dev.ratchet.write.request.Requester;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -45,7 +45,8 @@ public final class Rescues {
           Attribute.SECRET,
           Attribute.DRIFT,
           Attribute.DISABLED,
-          Attribute.LOCKED, Attribute.HOURS,
+          Attribute.LOCKED,
+          Attribute.HOURS,
           Attribute.START,
           Attribute.END);
 
@@ -68,11 +69,13 @@ public final class Rescues {
   }
 
   /** Takes back the administrator's writes of one step, and says what it has left. */
-  public static List<Undoing.Line> undo(Server server, Instant step, Path folder) throws IOException {
+  public static List<Undoing.Line> undo(Server server, Instant step, Path folder)
+      throws IOException {
     return undo(server, step.toString(), step.plusSeconds(1).toString(), folder);
   }
 
-  private static List<Undoing.Line> undo(Server server, String since, String until, Path folder) throws IOException {
+  private static List<Undoing.Line> undo(Server server, String since, String until, Path folder)
+      throws IOException {
     List<Undoing.Line> report = new ArrayList<>();
     try (HistoryStore store = new HistoryStore(Files.createTempDirectory(folder, "history"))) {
       History history = new Kept(store, server);
@@ -81,7 +84,9 @@ public final class Rescues {
       new AuthorUndo(request, server.directory(), history, writes(server), () -> true)
           .run(true, report::add);
     }
-    return report.stream().filter(it -> it.kind() == Undoing.Kind.PROBLEM || it.kind() == Undoing.Kind.LEFT).toList();
+    return report.stream()
+        .filter(it -> it.kind() == Undoing.Kind.PROBLEM || it.kind() == Undoing.Kind.LEFT)
+        .toList();
   }
 
   /** An entry keeps its present name, and entries that were added stay. */

@@ -1,10 +1,5 @@
 package dev.ratchet.reference.server;
 
-import java.util.stream.LongStream;
-import dev.ratchet.schema.Dn;
-import dev.ratchet.state.change.Edit;
-import dev.ratchet.state.change.Op;
-import dev.ratchet.state.change.Removals;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -14,12 +9,17 @@ import com.unboundid.ldif.LDIFAddChangeRecord;
 import com.unboundid.ldif.LDIFChangeRecord;
 import com.unboundid.ldif.LDIFModifyChangeRecord;
 import dev.ratchet.reference.model.Model;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.state.change.Edit;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Removals;
 import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -29,8 +29,6 @@ import java.util.stream.Stream;
 public final class Crowds {
   private static final int REMOVALS = 9000;
 
-  
-
   private Crowds() {}
 
   public static Filter leftOut(Model model, Filter filter) {
@@ -39,7 +37,8 @@ public final class Crowds {
                 "extensibleObject",
                 "organizationalRole",
                 "groupOfURLs",
-                "ratchetContainer", "domain",
+                "ratchetContainer",
+                "domain",
                 "person")
             .map(name -> Filter.createEqualityFilter("objectClass", name))
             .toList();
@@ -74,8 +73,14 @@ public final class Crowds {
 
   /** Leaves that many removals, as a long churn would, in one change. */
   public static void hoard(Server server, String dn, int count) {
-    Removals removals = Removals.of(LongStream.rangeClosed(1, count).boxed().toList(), server.core().timeMillis());
-    server.core().originate(new Op.Modify(server.directory().get(Dn.of(dn)).id(), List.of(new Edit.Condense("description", removals))));
+    // Only removals that are older than the attribute's last edit are ever forgotten.
+    long now = server.core().timeMillis();
+    List<Long> older = LongStream.range(1, count).boxed().toList();
+    List<Edit> edits =
+        List.of(
+            new Edit.Condense("description", Removals.of(older, now - 1)),
+            new Edit.Condense("description", Removals.of(List.of((long) count), now)));
+    server.core().originate(new Op.Modify(server.directory().get(Dn.of(dn)).id(), edits));
   }
 
   private static List<CompletableFuture<WriteResult>> start(

@@ -38,7 +38,8 @@ public final class Founding {
       objectClass: ratchetPolicy
       cn: password-policy
 
-      """.formatted(DRIFT_TYPE, HOURS_TYPE);
+      """
+          .formatted(DRIFT_TYPE, HOURS_TYPE);
 
   private final Path store;
 
@@ -47,9 +48,7 @@ public final class Founding {
     String ldif =
         Model.FOUNDING.stream()
             .map(step -> requests.entry(step).toLDIFString())
-            .collect(
-                Collectors.joining(
-                    "\n", PREAMBLE, ""));
+            .collect(Collectors.joining("\n", PREAMBLE, ""));
     store = folder.resolve("founding");
     importInto(store, Files.writeString(folder.resolve("founding.ldif"), ldif));
   }

@@ -38,8 +38,12 @@ public record Requests(Tree tree, Uuids uuids) {
           case "modify" -> new ModifyRequest(dn(step.subject()), modifications(step));
           case "delete" -> new DeleteRequest(dn(step.subject()));
           case "define" -> new ModifyRequest("cn=schema", definition(step));
-          case "keytab" -> new ModifyRequest("cn=password-policy,cn=config", new Modification(ModificationType.REPLACE, "ratchetKeytab", Keytabs.of(step.words())));
- case "index" ->
+          case "keytab" ->
+              new ModifyRequest(
+                  "cn=password-policy,cn=config",
+                  new Modification(
+                      ModificationType.REPLACE, "ratchetKeytab", Keytabs.of(step.words())));
+          case "index" ->
               new ModifyRequest(
                   "cn=indexes,cn=config",
                   new Modification(
@@ -80,7 +84,10 @@ public record Requests(Tree tree, Uuids uuids) {
             .formatted(
                 step.subject().replace("|", "' '"),
                 step.says("exact") ? "EQUALITY caseExactMatch " : "");
-    String[] types = step.says("no-hours") ? new String[] {Founding.DRIFT_TYPE, ward} : new String[] {Founding.DRIFT_TYPE, Founding.HOURS_TYPE, ward};
+    String[] types =
+        step.says("no-hours")
+            ? new String[] {Founding.DRIFT_TYPE, ward}
+            : new String[] {Founding.DRIFT_TYPE, Founding.HOURS_TYPE, ward};
     return new Modification(ModificationType.REPLACE, "attributeTypes", types);
   }
 

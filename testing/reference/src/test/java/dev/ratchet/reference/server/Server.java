@@ -1,28 +1,27 @@
 package dev.ratchet.reference.server;
 
-import java.util.UUID;
-import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.model.Cell;
-import dev.ratchet.model.WriteNotice;
-import dev.ratchet.reference.model.Handles;
-import dev.ratchet.reference.model.SignIns;
-import dev.ratchet.reference.model.View;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.changelog.LogSource;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.apply.LayerExchange;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.fixture.Blocks;
 import dev.ratchet.directory.fixture.Transfers;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.ldap.LdapServer;
 import dev.ratchet.ldap.settings.LdapSettings;
 import dev.ratchet.ldap.settings.Limits;
+import dev.ratchet.model.Cell;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.model.WriteNotice;
+import dev.ratchet.reference.model.Handles;
+import dev.ratchet.reference.model.SignIns;
 import dev.ratchet.reference.model.Texts;
 import dev.ratchet.reference.model.Tree;
+import dev.ratchet.reference.model.View;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.hashing.SiteHelp;
@@ -48,6 +47,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -134,7 +134,10 @@ public final class Server implements AutoCloseable {
       return administrator;
     }
     byte[] password = new SignIns(view, account).password().orElseThrow().getBytes(UTF_8);
-    return security.bind(uuids.toProduct(view.tree.dn(account)), password, "127.0.0.1").join().caller();
+    return security
+        .bind(uuids.toProduct(view.tree.dn(account)), password, "127.0.0.1")
+        .join()
+        .caller();
   }
 
   /** LDAP has no such request. */
@@ -143,7 +146,9 @@ public final class Server implements AutoCloseable {
     if (item == null) {
       throw new Mismatch("bin", "lacks " + uuid);
     }
-    return security.write(caller, new ParsedWrite.Undelete(item.dn(), item.id()), WriteOptions.NONE).join();
+    return security
+        .write(caller, new ParsedWrite.Undelete(item.dn(), item.id()), WriteOptions.NONE)
+        .join();
   }
 
   public InetSocketAddress address() {
@@ -153,7 +158,7 @@ public final class Server implements AutoCloseable {
   public void setClock(Instant time) {
     now.set(time.toEpochMilli());
     core.now = time.toEpochMilli();
- core.notices = List.of();
+    core.notices = List.of();
   }
 
   /** By the way in for backlogs, in blocks of that many changes. */
