@@ -231,11 +231,6 @@ final class Play implements AutoCloseable {
 
   private void request(Step step, View view, List<Deed> known, int expected) throws Exception {
     Server server = servers.get(step.server());
-    if (style.announces()
-        && step.verb().equals("modify")
-        && servers.values().stream().allMatch(it -> server.backlogFrom(it) == 0)) {
-      server.announce(uuids.of(step.subject()));
-    }
     Requests requests = new Requests(view.tree, uuids);
     Callable<LDAPResult> send =
         () ->

@@ -44,11 +44,6 @@ public record Style(long number) {
     return number == 0 || dice(pull, "halfway").oneIn(3);
   }
 
-  /** Whether an owner that has all changes hears every site, or writes as in a partition. */
-  boolean announces() {
-    return number % 2 == 1;
-  }
-
   /** Whether the first server has removed the others, and readmits them at each pull. */
   boolean removesPeers() {
     return number != 0 && number % 2 == 0;

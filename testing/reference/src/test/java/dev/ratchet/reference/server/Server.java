@@ -5,18 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.changelog.LogSource;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.apply.LayerExchange;
-import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.fixture.Blocks;
 import dev.ratchet.directory.fixture.Transfers;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.ldap.LdapServer;
 import dev.ratchet.ldap.settings.LdapSettings;
 import dev.ratchet.ldap.settings.Limits;
-import dev.ratchet.model.Cell;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
-import dev.ratchet.model.WriteNotice;
 import dev.ratchet.reference.model.Handles;
 import dev.ratchet.reference.model.SignIns;
 import dev.ratchet.reference.model.Texts;
@@ -47,7 +44,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -158,7 +154,6 @@ public final class Server implements AutoCloseable {
   public void setClock(Instant time) {
     now.set(time.toEpochMilli());
     core.now = time.toEpochMilli();
-    core.notices = List.of();
   }
 
   /** By the way in for backlogs, in blocks of that many changes. */
@@ -228,13 +223,6 @@ public final class Server implements AutoCloseable {
   public void removePeers() {
     core.hasExpiredClone = true;
     core.rollCall = CompletableFuture.completedFuture(true);
-  }
-
-  /** As if every site had heard that this server is about to write the entry on a condition. */
-  public void announce(String uuid) {
-    if (directory.get(UUID.fromString(uuid)) instanceof Entry entry) {
-      core.notices = List.of(new WriteNotice(new Cell(entry.id(), Cell.ALL, Cell.ALL), core.now));
-    }
   }
 
   /** How many changes a pull would bring. */
