@@ -46,7 +46,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Two losses that were said to have no fix](two-arguments-checked.md). Replaced by [one-owner](one-owner.md) and [gate-asks-the-site](gate-asks-the-site.md).
 - [An absent mate stays a witness for a minute](absent-mate.md). Replaced by [gate-asks-the-site](gate-asks-the-site.md) and [standby-witness](standby-witness.md).
 - [Two remedies for sites that were built, and lost](two-site-remedies-that-lost.md). Partly replaced by [saving-alone](saving-alone.md).
-- [A site's members, their leases, and one vector for each round](site-members-and-rounds.md)
+- [A site's members, their leases, and one vector for each round](site-members-and-rounds.md). Partly replaced by [a-panel-grants-short-leases](a-panel-grants-short-leases.md).
 - [The gate asks a group of the site](gate-asks-the-site.md)
 - [When a site saves alone](saving-alone.md). Partly replaced by [deputies](deputies.md).
 - [Large writes wait for the line before they are journaled](pacing-large-writes.md)
@@ -65,13 +65,13 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Witness lists that stand until they are named](lists-that-stand.md)
 - [Whose read-only server is it?](whose-read-only-server.md)
 - [Running beside one release](one-release-back.md)
-- [Holders that lag](holders-that-lag.md)
+- [Holders that lag](holders-that-lag.md). Partly replaced by [leases-and-links-on-noisy-hosts](leases-and-links-on-noisy-hosts.md).
 - [A quarter of the fleet was not ready](a-quarter-not-ready.md)
 - [Leases and WAN links on noisy hosts](leases-and-links-on-noisy-hosts.md)
 - [Disks from before a `reopen`](reopened-histories.md)
 - [A panel grants short leases](a-panel-grants-short-leases.md)
 - [Writes during a heal](writes-during-a-heal.md)
-- [What a round waits for](what-a-round-waits-for.md)
+- [What a round waits for](what-a-round-waits-for.md). Partly replaced by [leases-and-links-on-noisy-hosts](leases-and-links-on-noisy-hosts.md).
 - [The archive as a witness](archive-as-witness.md)
 
 ## Rejoining and catching up
@@ -94,12 +94,12 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [A minute behind, on a cold machine](minute-behind.md). Partly replaced by [layers-in-the-store](layers-in-the-store.md).
 - [The worst seconds of a revert, and the heap](heap-and-huge-pages.md)
 - [Catching up by mounting a peer's layers](mounting-layers.md). Partly replaced by [one-transfer](one-transfer.md).
-- [Warming the code at the gate](warm-up.md)
+- [Warming the code at the gate](warm-up.md). Partly replaced by [a-warm-port](a-warm-port.md).
 - [The first rejoins by layers at full size](first-rejoin-by-layers.md). Replaced by [rejoin-at-the-links-speed](rejoin-at-the-links-speed.md).
 - [The figures of catching up by replay](figures-of-replay.md). Replaced by [mounting-layers](mounting-layers.md).
 - [One transfer for layers and seeds](one-transfer.md)
-- [A site mounts together](a-site-mounts-together.md)
-- [The first measured heals and clones](first-heals-by-layers.md)
+- [A site mounts together](a-site-mounts-together.md). Partly replaced by [a-heal-in-one-mount](a-heal-in-one-mount.md).
+- [The first measured heals and clones](first-heals-by-layers.md). Partly replaced by [aftermath-of-a-mount](aftermath-of-a-mount.md).
 - [The seconds just after a mount](just-after-a-mount.md). It replaces the explanation by an emptied cache in the entry above.
 - [A rejoin at the link's speed](rejoin-at-the-links-speed.md)
 - [Filling the link, whatever its delay](filling-the-link.md)
@@ -133,7 +133,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What the owner's wave waits for](what-a-wave-waits-for.md)
 - [A deposed owner's last writes](deposed-owners.md)
 - [The versions of a conditional write's members, names and secrets](least-versions.md). Replaced by [one-order-of-writes](one-order-of-writes.md).
-- [One route to the owner](one-route.md)
+- [One route to the owner](one-route.md). Partly replaced by [one-route-for-writes](one-route-for-writes.md).
 - [A large tree delete lists its entries](listing-a-tree.md)
 - [An undelete claims a name, but gives none](undelete-claims-a-name.md)
 - [Remembering the numbers of deleted entries](numbers-of-deleted-entries.md)
@@ -285,7 +285,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [The history in blocks](history-in-blocks.md)
 - [A start-up cache on another JDK](renewing-the-start-up-cache.md)
 - [Setting up a fleet](setting-up-a-fleet.md)
-- [A shorter manual](short-manual.md)
+- [A shorter manual](short-manual.md). Partly replaced by [a-manual-by-reader](a-manual-by-reader.md).
 - [What proves that `follow` is in step](proof-of-being-in-step.md)
 - [Undo by one rule](undo-by-one-rule.md)
 - [What the help desk's page may claim, and to whom](what-the-desks-page-may-claim.md)
@@ -314,6 +314,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [The audit judges by the network, and not by the servers](audit-by-the-network.md)
 - [What the exact rules cost in speed](cost-of-exact-rules.md)
 - [The large trials up to release 0.5.0](figures-of-0.5.0.md)
+- [The figures of release 0.6.0](figures-of-0.6.0.md)
 - [The figures of serving up to release 0.5.0](serving-figures-to-0.5.0.md)
 - [Serving beside 0.5.0](serving-beside-0.5.0.md)
 - [The first trials of the new design on many machines](first-trials-of-the-fleet.md)
@@ -325,6 +326,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Where the time goes](where-the-time-goes.md): a site of 23 and the whole fleet, against their limits
 - [The final check of 0.6.0](final-check-of-0.6.0.md)
 - [The final check of 0.7.0](final-check-of-0.7.0.md)
+- [The final check of 0.8.0](final-check-of-0.8.0.md)
 - [What the fixes of 0.7.0 cost in speed](cost-of-the-fixes-of-0.7.0.md)
 - [What the fixes of 0.8.0 cost in speed](cost-of-the-fixes-of-0.8.0.md)
 - [One model of the directory](one-model.md)
