@@ -9,7 +9,7 @@
 | What went | Fix |
 |---|---|
 | Either name forgot its removals. One thereby lost the delete, and the other gave the value a new stamp. | The write that forgets removes those values again, under the name that forgets. Every earlier edit is here by then, so it undoes none. |
-| The schema condensed 256 KiB of removed definitions, and the rule was then off for all attributes. | For an attribute that has several names, the last definition with each list of names is never condensed. `attributeTypes` never forgets, which leaves room for some hundred thousand removed definitions. |
+| The schema condensed 256 KiB of removed definitions, and the rule was then off for all attributes. | For an attribute that has several names, the first removed definition, and the last with each list of names, are never condensed. `attributeTypes` never forgets, which leaves room for some hundred thousand removed definitions. |
 | The old name was dropped, or became an attribute of its own. | Such a change is refused while an entry has an ended value, and names the entry. A replace there removes the value for good. The check reads every entry, as that for DNs does. |
 
 | Not built | Why |

@@ -124,19 +124,27 @@ public final class FormerTypes {
     OptionalLong otherAlone = lastWithout(other, one);
     return alone.isPresent() && otherAlone.isPresent()
         ? Long.MAX_VALUE
-        : alone.orElse(otherAlone.orElse(0));
+        : alone.orElse(otherAlone.orElse(Math.min(forgottenMillis, firstKnown(one))));
   }
 
-  /** For each list of names that had this one, the text of the last definition with that list. */
-  Stream<String> lastOfEachNaming(String name) {
+  /** The earliest moment at which a definition that is not forgotten is known to have held. */
+  private long firstKnown(String name) {
+    return everUnder(name)
+        .mapToLong(former -> addedMillis.getOrDefault(former.text, former.untilMillis))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** The texts of the first removed definition with this name, and the last with each name list. */
+  Stream<String> datingName(String name) {
+    Comparator<Former> byEnd =
+        Comparator.comparingLong(Former::untilMillis).thenComparing(Former::text);
     Map<List<String>, Former> last = new HashMap<>();
     for (Former former : under(name)) {
-      last.merge(
-          List.of(former.definition.getNames()),
-          former,
-          BinaryOperator.maxBy(Comparator.comparingLong(Former::untilMillis)));
+      last.merge(List.of(former.definition.getNames()), former, BinaryOperator.maxBy(byEnd));
     }
-    return last.values().stream().map(Former::text);
+    return Stream.concat(under(name).stream().min(byEnd).stream(), last.values().stream())
+        .map(Former::text);
   }
 
   /** When the last definition ended that had the name, and lacked the other. */

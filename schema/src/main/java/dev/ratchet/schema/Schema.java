@@ -200,6 +200,7 @@ public final class Schema {
   /**
    * For two names of one type, the time at which the attribute that had one got the other too. 0 if
    * it has always had both, and {@link Long#MAX_VALUE} if they may once have been two attributes.
+   * Forgotten definitions may have parted them, so then it is the earliest time that is sure.
    */
   public long addedAsName(String one, String other) {
     return formerTypes.addedAsName(one, other);
@@ -210,7 +211,7 @@ public final class Schema {
     return types().stream()
         .filter(type -> type.id() < 0 && type.names().size() > 1)
         .flatMap(type -> type.names().stream())
-        .flatMap(formerTypes::lastOfEachNaming)
+        .flatMap(formerTypes::datingName)
         .collect(Collectors.toSet());
   }
 

@@ -28,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OtherNamesTest extends TwoStores {
   private static final String TEXT = "caseIgnoreMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.15";
   private static final String DN = "distinguishedNameMatch SYNTAX 1.3.6.1.4.1.1466.115.121.1.12";
+  private static final String OTHER =
+      "attributeTypes: ( 1.3.6.1.4.1.32473.3 NAME 'other' DESC '%s' SUP name )";
 
   @Test
   void editsUnderANewFirstNameAllHold() {
@@ -206,22 +208,65 @@ class OtherNamesTest extends TwoStores {
   @Test
   void anEndedValueStaysSoWhenTheSchemaForgetsItsRemovedDefinitions() {
     ended("replace: badge|badge: 2");
-    east.core.rollCall.complete(true);
-    String other = "attributeTypes: ( 1.3.6.1.4.1.32473.3 NAME 'other' DESC '%s' SUP name )";
-    for (int turn = 0; turn < 6; turn++) {
-      String large = other.formatted(Integer.toString(turn).repeat(60_000));
-      save(east, modify("cn=schema", "add: attributeTypes|" + large));
-      save(east, modify("cn=schema", "delete: attributeTypes|" + large));
-    }
-    assertThat(east.directory.get(EntryId.SCHEMA).storedBytes()).isLessThan(130_000);
+    condenseDefinitions();
     assertMerged("tag", "2");
 
     List<Long> hashes = LongStream.rangeClosed(100, 100 + FROM_REMOVALS).boxed().toList();
     Edit many = new Edit.Condense("attributeTypes", Removals.of(hashes, east.core.timeMillis()));
     east.core.originate(new Op.Modify(EntryId.SCHEMA, List.of(many)));
-    save(east, modify("cn=schema", "add: attributeTypes|" + other.formatted("a")));
-    save(east, modify("cn=schema", "delete: attributeTypes|" + other.formatted("a")));
+    save(east, modify("cn=schema", "add: attributeTypes|" + OTHER.formatted("a")));
+    save(east, modify("cn=schema", "delete: attributeTypes|" + OTHER.formatted("a")));
     assertMerged("tag", "2");
+  }
+
+  @Test
+  void soDoesOneOfAnAttributeThatAlwaysHadBothNames() {
+    endedUnderBothNames();
+    save(east, define("( 'badge' 'tag' ) DESC 'again'", TEXT), define("( 'tag' 'badge' )", TEXT));
+    condenseDefinitions();
+    assertMerged("tag", "2");
+  }
+
+  @Test
+  void butItReturnsIfTheVeryFirstDefinitionHasComeBackBefore() {
+    endedUnderBothNames();
+    save(east, define("( 'badge' 'tag' )", TEXT));
+    assertMerged("badge", "2");
+    condenseDefinitions();
+    assertMerged("badge", "2", "ended");
+  }
+
+  @Test
+  void twoAttributesThatAreMadeOneKeepAllTheirValuesThoughTheirDefinitionsAreForgotten() {
+    defined(TEXT, "badge: 0");
+    String tag = "( 1.3.6.1.4.1.32473.2 NAME 'tag' EQUALITY " + TEXT + " )";
+    save(east, modify("cn=schema", "add: attributeTypes|attributeTypes: " + tag));
+    save(east, modify(BOB, "replace: tag|tag: 1"), modify(BOB, "replace: badge|badge: 2"));
+    save(east, define("'third'", TEXT));
+    condenseDefinitions();
+    save(east, define("( 'badge' 'tag' )", TEXT), define("( 'tag' 'badge' )", TEXT));
+    assertMerged("tag", "1", "2");
+  }
+
+  private void endedUnderBothNames() {
+    save(
+        east,
+        define("( 'badge' 'tag' )", TEXT),
+        modify(BOB, "add: objectClass|objectClass: extensibleObject"));
+    exchange();
+    save(east, define("( 'tag' 'badge' )", TEXT), modify(BOB, "add: tag|tag: ended"));
+    save(west, modify(BOB, "replace: badge|badge: 2"));
+    assertMerged("tag", "2");
+  }
+
+  private void condenseDefinitions() {
+    east.core.rollCall.complete(true);
+    for (int turn = 0; turn < 6; turn++) {
+      String large = OTHER.formatted(Integer.toString(turn).repeat(60_000));
+      save(east, modify("cn=schema", "add: attributeTypes|" + large));
+      save(east, modify("cn=schema", "delete: attributeTypes|" + large));
+    }
+    assertThat(east.directory.get(EntryId.SCHEMA).storedBytes()).isLessThan(130_000);
   }
 
   /** In a cut, one site adds a value under a new first name, and the other ends it. */
