@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -67,11 +68,13 @@ public final class HistoryCommand implements Callable<Integer> {
     HistoryPage page = fetch(session, "");
     Set<String> gaps = new LinkedHashSet<>();
     Map<String, Long> byAuthor = new TreeMap<>();
+    Set<String> elsewhere = new TreeSet<>();
     StringBuilder text = new StringBuilder(json && !counts ? "{\"changes\": [" : "");
     while (true) {
       gaps.addAll(page.gaps());
       for (ShownChange change : page.changes()) {
         if (!on.isEmpty() && !on.equals(change.server())) {
+          elsewhere.add(change.server());
           continue;
         }
         if (!counts) {
@@ -95,10 +98,19 @@ public final class HistoryCommand implements Callable<Integer> {
               + jsonOf(List.copyOf(gaps))
               + "}");
     } else {
-      System.out.print(byAuthor.isEmpty() ? "No changes.\n" : counts ? describe(byAuthor) : "");
+      System.out.print(byAuthor.isEmpty() ? none(elsewhere) : counts ? describe(byAuthor) : "");
       gaps.forEach(System.out::println);
     }
     return 0;
+  }
+
+  /** A server that is misspelt, or given by its address, must not seem to have taken nothing. */
+  private String none(Set<String> elsewhere) {
+    return elsewhere.isEmpty()
+        ? "No changes.\n"
+        : Wording.safe(
+                "No changes on %s, but some on %s.".formatted(on, String.join(", ", elsewhere)))
+            + "\n";
   }
 
   private static String jsonOf(Object value) {
