@@ -695,6 +695,7 @@
 - [Deleting a definition showed its secret values](deleted-definition-shows-secret.md)
 - [An editor could not write back an unchanged mail](editor-cannot-write-back-an-unchanged-mail.md)
 - [An editor of `mail` signed in as another account](editor-of-mail-signs-in-as-another-account.md)
+- [Forgotten definitions hid a value of two joined attributes](forgotten-definitions-hide-a-value-of-joined-attributes.md)
 - [A rule that forgot its removed scopes covered everything](forgotten-scopes-cover-everything.md)
 - [A group's editor could switch off anyone's lockout](group-editor-grants-a-milder-policy.md)
 - [A hidden member stopped a replace in a group with a policy](hidden-member-stops-a-replace-in-a-group-with-a-policy.md)
@@ -902,6 +903,8 @@
 - [The change log was silent on a lifted read rule](change-log-is-silent-on-a-lifted-rule.md)
 - [A reader's copy of the change log went wrong in silence](change-log-is-silent-when-sight-changes.md)
 - [The change log kept a name that it had told early](change-log-keeps-a-name-that-it-told-early.md)
+- [The change log missed a new name below a unit that moved on](change-log-misses-a-name-below-a-unit-that-moves-on.md)
+- [The change log missed a value that a losing rename took](change-log-misses-a-value-that-a-losing-rename-takes.md)
 - [The change log showed hidden values once their unit had moved](change-log-shows-a-moved-units-values.md)
 - [The change log showed hidden values after a move](change-log-shows-hidden-values-after-a-move.md)
 - [The change log's attributes were indexed as references](change-log-types-were-indexed-as-references.md)
