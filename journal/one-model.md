@@ -33,7 +33,7 @@ Some thirty other failures were the model's, or the manual's. The manual does no
 
 - Of two spellings that are added at once, either may show.
 - An undelete takes its name anew, so it beats an entry that took the name before it, unseen.
-- An undelete that an unseen delete overrules may or may not take the values that wait for its name.
+- An undelete that an unseen delete overrules may or may not take the values that wait for its name. The manual now says so. At first such a value might mean any entry that ever had the name. Now it means that entry, or what it would without the undelete.
 - An entry in both `member` and `uniqueMember` has one end.
 - If a removal of a member loses to an add that had not seen it, the old end counts again. A delete and an add of a member in one request keep the end too.
 - A repeated add of an end, and a delete of all ends where there is none, succeed.
@@ -44,7 +44,7 @@ One failure looked like a stale name, and was the test's. A request named a conf
 
 ## Can it fail?
 
-The goal was that it finds 24 of 30 fixes of 0.7.0 when each is taken out. **It found 2 at first, and 11 after it was widened.** The widening was done with the sample in view, so 11 overstates what it would find in another sample.
+The goal was that it finds 24 of 30 fixes of 0.7.0 when each is taken out. **It found 2 at first, 11 after it was widened, and 16 after [a second widening](#the-second-widening).** Both were done with the sample in view, so that overstates what it finds in another sample: of ten new ones it found 2.
 
 The 463 new notes were sorted and shuffled with Python's `random.Random(70)`. The first 30 were taken that were not open and whose fix lay in `directory`, `security` or `readonly`, which took 66 notes. Each fix was switched off by hand in the source just before b37b91c9. The first run had 120 seeds. The second had CI's 128, in style 0 alone, and without `undo` and `recover`, which were being rebuilt. Fixes that seemed out of reach were switched off together, and each find was then repeated alone.
 
@@ -60,6 +60,29 @@ The goal rested on a wrong guess: that most bugs of those modules are about what
 
 What helped was features, and then density. Three of the nine were missed until the draws went back to an entry's parents and children, to the names that values wait for, and to fewer URLs. Nobody checked that each switch also fails its fix's own test, so a miss could be a switch that does nothing.
 
+## The second widening
+
+It added whole kinds, chosen with the 30 in view: sign-in names and keytabs, `logonHours` and the loss of a definition, the start of an idle limit, the undo of one request, the help desk's undeletes and histories, drifts in exports, a look in the middle of a large delete, removed servers, and hoards of removals. The draws changed too. Deletes had often left a history with nobody to be about, and a seed's own theme now outweighs the others.
+
+Each fix was switched off alone, in the present code. Two no longer exist as such, since a conditional write now keeps the clock's version. Their bugs were made anew by reading its place instead. A switch was tried on the seeds of its likely themes only, in one style, so other seeds may find more. Each seed that found one passes without the switch.
+
+| Found by | Count | The notes |
+|---|---|---|
+| CI's 60 seeds | 13 | `second-undelete-…`, `dynamic-group-…`, `imported-token-…`, `new-secret-…`, `permanent-lock-…`, `mailing-list-…`, `desk-page-…`, `idle-limit-set-…`, `undo-of-a-deleted-…`, `read-only-server-ignores-…`, `desk-history-…`, `ticket-…`, `keytab-…` |
+| The first 128, as before | 16 | Also `poll-misses-a-group-…`, `poll-misses-the-people-…`, `readmitted-…` |
+| The first 400 | 22 | Also `undelete-takes-…`, `rename-makes-…`, `later-delete-…`, `conditional-new-secret-…`, `attribute-takes-no-value-…`, `forgetting-removals-…` |
+| None | | `large-tree-delete-…`, which an earlier form of the draws found once, and which had 6 seeds and some more. Without a run: the three of a read-only server's link, the revocation list, the unique rule's scan and the two of disks. |
+
+**So the goal of 24 is missed.** Two that 128 seeds had found now need more. Each change of the draws deals all seeds anew, and a race of three requests comes about once in ten seeds of its theme.
+
+The ten new ones are the next in the same shuffle, by the same rule. Nothing was widened for them. The first 128 seeds found `poll-misses-the-entries-below-a-moved-unit` and `poll-misses-member-whose-unit-returns-in-another-case`, and missed `replace-behind-an-expiry-loses-an-extension`. Seven were counted as missed without a run, for lack of the feature: recorded sign-ins, grace, rules on members, banned passwords, tokens as entries, proxies and migrations.
+
+It found four bugs of the product: [an undo's](bugs/undo-leaves-an-undeleted-loser-marked.md), and three of the change log, with [an undelete](bugs/change-log-misses-a-rename-that-an-undelete-had-not-seen.md), [a unit that moves on](bugs/change-log-misses-a-name-below-a-unit-that-moves-on.md) and [a losing rename](bugs/change-log-misses-a-value-that-a-losing-rename-takes.md). None needed a new kind. They came from dealing the seeds anew, so fresh seeds are likely to find more.
+
+One kind was tried and taken out in 8321bd24. The owner got a notice that every site had shown, so that its conditional writes took their dates. But a request's wait goes by the machine's clock, and on a busy machine the notice overtook two writes.
+
+`StoreModelTest -Dseeds=100` is slow, and no hang was seen. It is 201 tests, of which 37 were run: they passed, in about 20 seconds each on a busy machine.
+
 ## Why it failed on 32 cores
 
 The first run on all 32 cores, at a load of 200, took 958 seconds, and 23 of 139 tests failed. None reported a mismatch: clients could not connect within ten seconds, and the shrinking of such failures ran into the limit of ten minutes.
@@ -73,7 +96,7 @@ The thread dumps showed over 5,000 threads, and most workers that were running s
 
 The slow seed pulled a crowd in batches of at most three changes. Each batch spent its time in `AffectedGroups`, which reads up to 1,024 entries below one that a conflict moves. A backlog now comes in at most 100 batches, which changes only the pulls of crowds.
 
-The 24 simulated seeds and 41 of the model's took 102 seconds, and 530 seconds of processor time. So CI runs 48 of the 128, and the long tier runs all.
+The 24 simulated seeds and 41 of the model's took 102 seconds, and 530 seconds of processor time. So CI ran 48 of the 128, and the long tier runs all. It now runs 60, three of each theme.
 
 ## The partial models stay
 
