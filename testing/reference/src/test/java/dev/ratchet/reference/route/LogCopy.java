@@ -9,9 +9,15 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.RDN;
+import com.unboundid.ldif.DuplicateValueBehavior;
+import com.unboundid.ldif.LDIFException;
+import com.unboundid.ldif.LDIFReader;
 import dev.ratchet.reference.server.Mismatch;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.StringReader;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -55,12 +61,24 @@ final class LogCopy {
     }
     switch (change.getChangeType()) {
       case ADD -> {
-        entries.put(uuid, new Entry(change.getTargetDN(), change.getAddAttributes()));
+        entries.put(uuid, added(record));
         entries.get(uuid).setAttribute("entryUUID", uuid);
       }
       case DELETE -> entries.remove(uuid);
       case MODIFY -> change.getModifications().forEach(it -> edit(known(entry), it, schema));
       case MODIFY_DN -> rename(known(entry), change, schema);
+    }
+  }
+
+  /** The SDK's own reader of records would drop a value that differs only in letter case. */
+  private static Entry added(Entry record) {
+    String ldif =
+        "dn: " + record.getAttributeValue("targetDN") + "\n" + record.getAttributeValue("changes");
+    try (LDIFReader reader = new LDIFReader(new BufferedReader(new StringReader(ldif)))) {
+      reader.setDuplicateValueBehavior(DuplicateValueBehavior.RETAIN);
+      return reader.readEntry();
+    } catch (IOException | LDIFException e) {
+      throw new Mismatch("change log", e.toString());
     }
   }
 
