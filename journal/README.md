@@ -315,6 +315,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [What the exact rules cost in speed](cost-of-exact-rules.md)
 - [The large trials up to release 0.5.0](figures-of-0.5.0.md)
 - [The figures of release 0.6.0](figures-of-0.6.0.md)
+- [The figures of 0.8.0](figures-of-0.8.0.md)
 - [The figures of serving up to release 0.5.0](serving-figures-to-0.5.0.md)
 - [Serving beside 0.5.0](serving-beside-0.5.0.md)
 - [The first trials of the new design on many machines](first-trials-of-the-fleet.md)
