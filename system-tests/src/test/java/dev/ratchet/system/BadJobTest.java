@@ -108,7 +108,8 @@ class BadJobTest {
     }
     assertThat(cluster.ratchet("history", user(0), "--on", "s0").ok())
         .contains("+ description: Bad");
-    assertThat(cluster.ratchet("history", user(0), "--on", "s9").ok()).startsWith("No changes on s9, but some on s0");
+    assertThat(cluster.ratchet("history", user(0), "--on", "s9").ok())
+        .startsWith("No changes on s9, but some on s0");
     assertThat(
             timed("history", "--by", JOB, "--since", since, "--json")
                 .lines()
