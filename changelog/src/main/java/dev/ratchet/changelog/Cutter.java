@@ -137,7 +137,7 @@ final class Cutter {
     }
     switch (event.kind()) {
       case ADD -> {
-        places.put(id, standingFor(id, Objects.requireNonNull(event.newName())));
+        arrive(id, standingFor(id, Objects.requireNonNull(event.newName())));
         edit(LogRecord.Kind.ADD, event);
       }
       case MODIFY -> edit(LogRecord.Kind.MODIFY, event);
@@ -297,12 +297,17 @@ final class Cutter {
     rights.comesOrGoes(id);
   }
 
-  private void add(Entry entry, Standing at, long millis) {
-    long id = entry.id();
+  /** The copy may have values that name it otherwise, from before it had the entry. */
+  private void arrive(long id, Standing at) {
     if (!places.of(id).living(true).equals(at)) {
       renamed.add(id);
     }
     places.put(id, at);
+  }
+
+  private void add(Entry entry, Standing at, long millis) {
+    long id = entry.id();
+    arrive(id, at);
     rights.comesOrGoes(id);
     if (places.has(id)) {
       List<LogEdit> edits = values.of(entry);

@@ -11,7 +11,16 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.SearchScope;
+import dev.ratchet.directory.Directory;
+import dev.ratchet.model.Write;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.state.change.Author;
+import dev.ratchet.state.change.Op;
+import dev.ratchet.state.change.Payload;
+import dev.ratchet.state.change.Provenance;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +54,52 @@ class ChangeLogBacklogTest {
     admin.modify(ANN, new Modification(ModificationType.ADD, attribute, bob));
 
     assertThat(copyOf(ANN).getAttributeValues(attribute)).containsExactly(bob);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"seeAlso", "member"})
+  void aValueThatIsToldBeforeItsEntryIsAddedFollowsItToAConflictsName(String attribute)
+      throws Exception {
+    String bob = "uid=bob," + PEOPLE;
+    String cat = "uid=cat," + PEOPLE;
+    String dan = "uid=dan," + PEOPLE;
+    add(ANN);
+    admin.modify(ANN, new Modification(ModificationType.ADD, attribute, cat));
+    add(cat);
+    add(dan);
+    add(bob);
+    admin.modify(ANN, new Modification(ModificationType.ADD, attribute, bob));
+    renameAsIfUnheardOf(dan, bob);
+
+    String[] shown = admin.getEntry(ANN).getAttributeValues(attribute);
+    assertThat(shown).anyMatch(value -> value.startsWith("uid=bob CNF:"));
+    assertThat(copyOf(ANN).getAttributeValues(attribute)).containsExactlyInAnyOrder(shown);
+  }
+
+  /** As a server would that has not heard of the name's holder. */
+  private void renameAsIfUnheardOf(String from, String taken) {
+    Directory directory = logged.clinic.directory;
+    var holder = directory.get(Dn.of(taken));
+    var entry = directory.get(Dn.of(from));
+    var found = new Provenance.Overwritten(0, entry.name(), List.of());
+    byte[] payload =
+        Payload.encode(
+            List.of(new Op.Rename(entry.id(), holder.name(), List.of())),
+            new Provenance(new Author(entry.id(), Author.Command.NONE), "b", List.of(found)));
+    CompletableFuture<Write.Outcome> saved = new CompletableFuture<>();
+    logged.clinic.replica.submit(
+        new Write() {
+          @Override
+          public Verdict check(Draft draft) {
+            return new Verdict.Accept(holder.nameStamp().version() + 1, payload);
+          }
+
+          @Override
+          public void finish(Outcome outcome) {
+            saved.complete(outcome);
+          }
+        });
+    assertThat(saved.join()).isEqualTo(Write.Outcome.SAVED);
   }
 
   private void add(String dn) throws Exception {
