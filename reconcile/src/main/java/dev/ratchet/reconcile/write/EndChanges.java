@@ -13,9 +13,12 @@ import dev.ratchet.store.Ids;
 import dev.ratchet.write.request.Mod;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,10 @@ public final class EndChanges {
   private final Directory directory;
   private final Map<UUID, List<Mod>> left = new LinkedHashMap<>();
   private final Map<UUID, List<Mod>> copiedEnds = new HashMap<>();
+
+  /** Those that are in both attributes, or move between them. Their memberships and ends go on. */
+  private final Set<UUID> staying = new HashSet<>();
+
   private @Nullable Entry group;
 
   public EndChanges(Directory directory) {
@@ -48,17 +55,11 @@ public final class EndChanges {
   /** Those that go with these changes of members. The last write also gets all others. */
   public List<Mod> take(List<Mod> members, boolean isLast) {
     List<Mod> due = new ArrayList<>();
-    for (Mod mod : members) {
-      for (byte[] value : mod.values()) {
-        if (!(left.isEmpty() && copiedEnds.isEmpty())
-            && Dn.parseOrNull(EntryValue.partsOf(mod.attr(), value).name()) instanceof Dn dn
-            && directory.get(dn) instanceof Entry member) {
-          if (copiedEnds.containsKey(member.uuid()) || !isInAnother(mod.attr(), member)) {
-            // A removal takes a member's ends, and an add begins with none.
-            left.remove(member.uuid());
-            due.addAll(copiedEnds.getOrDefault(member.uuid(), List.of()));
-          }
-        }
+    for (UUID member : noteMembersIn(members)) {
+      if (copiedEnds.containsKey(member) || !staying.contains(member)) {
+        // A removal takes a member's ends, and an add begins with none.
+        left.remove(member);
+        due.addAll(copiedEnds.getOrDefault(member, List.of()));
       }
     }
     if (isLast) {
@@ -82,7 +83,23 @@ public final class EndChanges {
     return mods;
   }
 
-  /** Its membership then goes on whatever that attribute does, and so do its ends. */
+  private Set<UUID> noteMembersIn(List<Mod> mods) {
+    Set<UUID> members = new LinkedHashSet<>();
+    for (Mod mod : mods) {
+      for (byte[] value : mod.values()) {
+        if (!(left.isEmpty() && copiedEnds.isEmpty())
+            && Dn.parseOrNull(EntryValue.partsOf(mod.attr(), value).name()) instanceof Dn dn
+            && directory.get(dn) instanceof Entry member) {
+          members.add(member.uuid());
+          if (isInAnother(mod.attr(), member)) {
+            staying.add(member.uuid());
+          }
+        }
+      }
+    }
+    return members;
+  }
+
   private boolean isInAnother(Attr attr, Entry member) {
     return group instanceof Entry held
         && isShown(member.uuid())

@@ -102,6 +102,44 @@ class RecoveryTest extends RecoveryFixture {
   }
 
   @Test
+  void aMemberThatMovesBackToItsAttributeLosesAnEndThatTheBackupLacks() throws Exception {
+    makeBobAUniqueMember();
+    backUp();
+    moveBobToMember();
+    endBobInAnHour();
+    recover(NURSES);
+    east.core.pass(7_200_000);
+    assertThat(east.values(NURSES, "uniqueMember")).containsExactly(BOB);
+    assertThat(east.values(NURSES, "ratchetMemberEnd")).isEmpty();
+  }
+
+  @Test
+  void aMemberThatMovesBackToItsAttributeKeepsTheBackupsEnd() throws Exception {
+    makeBobAUniqueMember();
+    endBobInAnHour();
+    backUp();
+    moveBobToMember();
+    assertThat(recover(NURSES)).singleElement().asString().doesNotContain("!");
+    assertThat(east.values(NURSES, "uniqueMember")).containsExactly(BOB);
+    east.core.pass(7_200_000);
+    assertThat(east.values(NURSES, "uniqueMember")).isEmpty();
+  }
+
+  private void makeBobAUniqueMember() throws Exception {
+    asOperator(modify(NURSES, "add: objectClass|objectClass: extensibleObject"));
+    asOperator(modify(NURSES, "add: uniqueMember|uniqueMember: " + BOB));
+  }
+
+  private void moveBobToMember() throws Exception {
+    asOperator(modify(NURSES, "delete: uniqueMember|-|add: member|member: " + BOB));
+  }
+
+  private void endBobInAnHour() throws Exception {
+    String end = Times.text(east.core.timeMillis() + 3_600_000);
+    asOperator(modify(NURSES, "add: ratchetMemberEnd|ratchetMemberEnd: " + end + " " + BOB));
+  }
+
+  @Test
   void eachEndIsWrittenWithItsMember() throws Exception {
     save(east, person(user("dee")));
     nurseForAnHour(BOB);
