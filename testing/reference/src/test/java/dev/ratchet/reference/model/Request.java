@@ -179,7 +179,10 @@ final class Request {
 
   /** A loser stays one, even once the winner has gone. */
   private void leaveName(String leaver) {
-    List<String> losers = tree.isLoser(leaver) ? List.of(leaver) : tree.rivals(leaver).toList();
+    Stream<String> losers =
+        tree.isLoser(leaver)
+            ? Stream.of(leaver).filter(tree::hasLostGivenName)
+            : tree.rivals(leaver);
     losers.forEach(loser -> facts.add(new LostName(loser, tree.claimedBy(loser))));
   }
 

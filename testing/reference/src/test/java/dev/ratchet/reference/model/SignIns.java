@@ -96,7 +96,7 @@ public record SignIns(View view, String account) {
   public Truth isHeldFor(String group) {
     boolean timed = dependsOnTime() || view.tree.entries().stream().anyMatch(view::hasHadEnds);
     Truth member = view.admits(group, account);
-    Truth powerless = new Rights(view, account).holdsRole().not();
+    Truth powerless = new Rights(view, account).isGuarded().not();
     Truth held = member.and(powerless).and(isShutOut().not());
     return timed && isShutOut() != Truth.YES ? Truth.MAYBE : held;
   }

@@ -168,6 +168,11 @@ public final class Tree {
     return hasLostForGood(entry) || rivals(entry).anyMatch(rival -> isNamedLater(rival, entry));
   }
 
+  /** An orphan may have lost only to one that had another parent. */
+  boolean hasLostGivenName(String entry) {
+    return rivals(entry).anyMatch(it -> isNamedLater(it, entry) && name(it).isSameAs(name(entry)));
+  }
+
   boolean hasLostForGood(String entry) {
     int write = claimedBy(entry);
     return facts.of(entry, LostName.class).stream().anyMatch(it -> it.fact().write() == write);
