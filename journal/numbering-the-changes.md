@@ -91,6 +91,29 @@ Records that had numbers were read at 21,000 to 35,000 a second. Unread backlogs
 
 Commit b4874dbf reads a backlog's entries ahead on several threads. That cut their share of the thread from 22% to 13%, but the runs differed by more, so it was taken out. Larger cuts would save most of the 74 ms, but a cut's events are all in memory, photos included.
 
+### On cores of their own
+
+A second model had three cores with no other work, for two servers, the load and the consumer. It ran 28bb17a7 and cbcfefec in turn, to see what [judging by names](stopping-a-reader.md) costs. The rest of the host was busy.
+
+`bench shift` at 3,000 writes a second still overloaded those cores. Its writes' medians were 0.2 to 8.2 s. The log's were 9.3, 7.6 and 4.2 s before, and 12.9, 4.5 and 2.2 s after, with a worst case of 15 s. They fell as the servers compiled, so they compare nothing.
+
+The table has a lighter load, with no sign-ins or reads. It is 85% replaces on Zipf keys, 10% new members and 5% adds. It left 3 to 10% of the cores idle. We counted the numbers and looked for gaps, but did not compare values.
+
+| | Before | After |
+|---|---|---|
+| From a write's answer until the consumer had it, at 3,000 a second: median and worst, in s | 0.45 and 1.5, 0.47 and 1.0, 0.32 and 0.86 | 2.6 and 3.5, 0.40 and 0.89, 0.35 and 0.88 |
+| The same in the warm-up, 25 s after the load began | 1.05 and 1.9 | 5.8 and 9.4 |
+| The writes' median in the three runs, in ms | 24, 17, 13 | 57, 18, 12 |
+| The numbering thread's µs for each write in them | 28, 30, 30 | 32, 31, 29 |
+| An unread backlog of about 49,000 after a start, in thousands a second | 22.0, 21.5, 15.3 | 15.8, 18.5, 17.2 |
+| The same records read again | 48, 47, 41 | 54, 57, 65 |
+| The same by a reader under two rules | 41, 37, 33 | 36, 36, 37 |
+| An unread backlog of 99,000 of `bench shift`'s writes, once, while profiled | 12.5 | 10.9 |
+
+So the 2 s hold on warm servers that keep up with their writes, and not on cold or overloaded ones. The later build's warm-up was worse, but its servers were behind with the writes themselves, and shared the cores with the earlier build's. Numbering a backlog may be a tenth or a fifth slower, though the runs overlap. It stays under the aim of 20,000.
+
+None of the profile's 75 commonest frames was in `RightsChanges`, so that has under 4%. Of 266 samples, 43% played the events, 31% compared values and 14% looked for referrers. The largest single cost, at 26%, is reading and decoding each entry's state once for each cut. No small change removes that, so we made none.
+
 ## What is left
 
 - Numbering a backlog takes one thread.

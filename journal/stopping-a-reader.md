@@ -39,3 +39,13 @@ The directory may be far ahead of the cut, so a group may have left its rule by 
 ## Checked
 
 `ChangeLogRightsTest` makes 250 random writes for each seed, under four rules, with cuts of one event or of all. It compares a reader's copy with its own search, looks in the whole log for any word that no search ever showed, and counts the restarts under a help desk's work, which must be none. It has one server, so no conflict occurs in it.
+
+A second model then tried it on four and five real servers in two sites. Three consumers kept copies: the administrator, a reader that no rule admits, and one that came and went. They read from any server, and compared with their own searches after each step. The steps were:
+
+- Partitions with orphans, name conflicts, crossing moves, and edits of one membership on both sides.
+- A membership that expired, roles that came and went, and groups within groups that were emptied or deleted.
+- Tree deletes and undeletes, a revert of the server that was read, and 120,000 changes that came as layers.
+
+Each copy was exact or was told to start again, but for the members that a URL finds, which the log never has. No poll showed a hidden word or a secret, and a help desk's work on a connected cluster stopped nobody.
+
+It found that `ChangeLogSearchTest` had come to compare the count of a change's numbers with `lastChangeNumber`, which any count passes. The counts are exact again.

@@ -244,8 +244,9 @@ class ChangeLogSearchTest {
     admin.add("dn: cn=closed,cn=config", "objectClass: ratchetReadRule", "ratchetScope: " + CLOSED);
     add(ANN);
     try (LDAPConnection reader = logged.clinic.as(READER)) {
-      assertOnlyStops(reader, () -> admin.modifyDN(ANN, "uid=ann", true, CLOSED));
-      assertOnlyStops(reader, () -> admin.modifyDN("uid=ann," + CLOSED, "uid=ann", true, PEOPLE));
+      assertOnlyStops(reader, 1, () -> admin.modifyDN(ANN, "uid=ann", true, CLOSED));
+      assertOnlyStops(
+          reader, 1, () -> admin.modifyDN("uid=ann," + CLOSED, "uid=ann", true, PEOPLE));
       assertThat(wholeLog(reader)).doesNotContain("changeType: delete");
     }
   }
@@ -285,6 +286,7 @@ class ChangeLogSearchTest {
     try (LDAPConnection reader = logged.clinic.as(READER)) {
       assertOnlyStops(
           reader,
+          1,
           () ->
               admin.add(
                   "dn: " + rule,
@@ -295,26 +297,27 @@ class ChangeLogSearchTest {
       long from = lastNumber() + 1;
       join(fleet, user(4));
       join(tools, user(READER));
-      assertThat(told(reader, from)).filteredOn(text -> !text.isEmpty()).hasSize(2);
+      assertThat(told(reader, from)).hasSize(3).filteredOn(text -> !text.isEmpty()).hasSize(2);
 
-      assertOnlyStops(reader, () -> join(fleet, tools));
-      assertOnlyStops(reader, () -> join(fleet, user(READER)));
+      assertOnlyStops(reader, 2, () -> join(fleet, tools));
+      assertOnlyStops(reader, 2, () -> join(fleet, user(READER)));
       assertOnlyStops(
-          reader, () -> replace(fleet, "ratchetMemberEnd", "20991231180000Z " + user(READER)));
-      assertOnlyStops(reader, () -> admin.delete(fleet));
-      assertOnlyStops(reader, () -> makeAdministrator(user(READER)));
-      assertOnlyStops(reader, () -> replace(ADMINISTRATORS, "member", user(3)));
-      assertOnlyStops(reader, () -> replace(rule, "ratchetAttribute", "homePhone"));
-      assertOnlyStops(reader, () -> admin.delete(rule));
+          reader, 3, () -> replace(fleet, "ratchetMemberEnd", "20991231180000Z " + user(READER)));
+      assertOnlyStops(reader, 2, () -> admin.delete(fleet));
+      assertOnlyStops(reader, 1, () -> makeAdministrator(user(READER)));
+      assertOnlyStops(reader, 1, () -> replace(ADMINISTRATORS, "member", user(3)));
+      assertOnlyStops(reader, 1, () -> replace(rule, "ratchetAttribute", "homePhone"));
+      assertOnlyStops(reader, 1, () -> admin.delete(rule));
     }
   }
 
-  private void assertOnlyStops(LDAPConnection reader, ThrowingCallable change) throws Exception {
+  private void assertOnlyStops(LDAPConnection reader, int numbers, ThrowingCallable change)
+      throws Exception {
     long from = lastNumber() + 1;
     assertThatCode(change).doesNotThrowAnyException();
     assertThatThrownBy(() -> told(reader, from))
         .hasFieldOrPropertyWithValue("resultCode", ResultCode.E_SYNC_REFRESH_REQUIRED);
-    assertThat(told(admin, from)).isNotEmpty().hasSize((int) (lastNumber() - from + 1));
+    assertThat(told(admin, from)).hasSize(numbers);
     assertThat(told(reader, lastNumber() + 1)).isEmpty();
   }
 
