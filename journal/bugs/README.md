@@ -599,6 +599,7 @@
 - [`recover` leaves an account deleted for a value that the backup lacks](recover-leaves-an-account-deleted-for-a-value-that-the-backup-lacks.md)
 - [`recover` leaves an end that was added since the backup](recover-leaves-an-end-that-was-added-since-the-backup.md)
 - [`recover` leaves deleted an entry whose later name is taken](recover-leaves-deleted-an-entry-whose-later-name-is-taken.md)
+- [`recover` left the end of a member that changed its attribute](recover-leaves-the-end-of-a-member-that-changes-attribute.md)
 - [A recover made a timed membership permanent](recover-makes-a-timed-membership-permanent.md)
 - [The recover of a large group dropped an end](recover-of-a-large-group-drops-an-end.md)
 - [The recover of one of Active Directory's attributes did nothing](recover-of-a-named-view-does-nothing.md)
@@ -762,6 +763,7 @@
 
 ## Sites, leases and voters
 
+- [A busy relay makes a heal fetch twice](a-busy-relay-makes-a-heal-fetch-twice.md)
 - [A heal began again and again](a-heal-begins-again-and-again.md)
 - [A lossy server votes its only mate out](a-lossy-server-votes-its-only-mate-out.md)
 - [A site of two waited for a newcomer's fetch](a-site-of-two-waits-for-a-newcomers-fetch.md)
@@ -907,6 +909,7 @@
 - [The change log missed a value that a losing rename took](change-log-misses-a-value-that-a-losing-rename-takes.md)
 - [The change log showed hidden values once their unit had moved](change-log-shows-a-moved-units-values.md)
 - [The change log showed hidden values after a move](change-log-shows-hidden-values-after-a-move.md)
+- [The change log named a conflict's loser by the winner's name](change-log-tells-a-loser-by-its-winners-name.md)
 - [The change log's attributes were indexed as references](change-log-types-were-indexed-as-references.md)
 - [The change log used a name before it told of it](change-log-uses-a-name-before-telling-it.md)
 - [A child of an alias stopped an OpenLDAP consumer](child-of-alias-stops-openldap-consumer.md)
