@@ -18,7 +18,7 @@ class FormatTest {
 
   /** The number is that of the deleted user, where the export that was saved does not list it. */
   @ParameterizedTest
-  @CsvSource({"1,", "2,106367233", "3,111388929", "4,116433153", "5,"})
+  @CsvSource({"1,", "2,106367233", "3,111388929", "4,116433153", "5,", "6,"})
   void oldDisksAndBackupsStillWork(int format, String leaversNumber, @TempDir Path lab)
       throws IOException {
     Programs.run("tar", "-xzf", "src/test/resources/format-" + format + ".tar.gz", "-C", lab).ok();
