@@ -7,5 +7,6 @@
 **Cause.** A gate asked a server's witnesses, and not those whose witness it had been.
 
 **Fix.** A server lists its wards in a replicated record, and its gate needs their answers. See [wards](../wards.md).
+Inside a site, that has since given way to [asking a group of the site](../gate-asks-the-site.md).
 
-**Test.** `WardHistoriesTest`.
+**Test.** `GateHistoriesTest.twoRevertsInTurnLoseNoSavedWrite`.

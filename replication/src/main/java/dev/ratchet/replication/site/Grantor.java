@@ -147,7 +147,16 @@ final class Grantor {
 
   /** Whether it has been named late, and is still on probation. */
   boolean isBarred(Mate mate) {
-    return lateAt.get(mate.run()) instanceof Long at && self.now() - at < probation(mate);
+    return wasNamedWithin(probation(mate), mate);
+  }
+
+  /** Whether a member would be barred in its place. One stall bars a guest for seconds. */
+  boolean wasJustLate(Mate mate) {
+    return wasNamedWithin(self.timing().probation(), mate);
+  }
+
+  private boolean wasNamedWithin(long millis, Mate mate) {
+    return lateAt.get(mate.run()) instanceof Long at && self.now() - at < millis;
   }
 
   private long probation(Mate mate) {

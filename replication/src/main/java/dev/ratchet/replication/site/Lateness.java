@@ -20,7 +20,7 @@ final class Lateness {
     periodAt = self.now();
   }
 
-  /** With {@code barred}, the site has named it late and it is still on probation. */
+  /** With {@code barred}, the site has named it late within a member's probation. */
   void review(boolean barred) {
     reviews++;
     barredReviews += barred ? 1 : 0;

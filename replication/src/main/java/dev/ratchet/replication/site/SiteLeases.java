@@ -210,7 +210,7 @@ final class SiteLeases {
       mates.review();
       mayChoose = true;
       answers.expire();
-      lateness.review(grantor.isBarred(me));
+      lateness.review(grantor.wasJustLate(me));
       waived &= !hasQuorum();
       if (self.isServing()) {
         changes.review();

@@ -83,6 +83,21 @@ class ReadSiteTest {
     assertThat(site.cluster.runUntil(() -> !isSlow(slow), 30 * SECOND)).isTrue();
   }
 
+  /** One stall costs a clone its lease for three seconds, where it costs a member half of one. */
+  @Test
+  void aCloneIsSlowOnlyIfItsSiteKeepsNamingItLate() {
+    ReadSite site = warmSite(3, 50);
+    Machine clone = site.cluster.launch("site0", site.servers.getFirst().snapshotDisk());
+    site.offer(clone, null, 200);
+    site.cluster.run(Timing.DEFAULT.patience().warmUp() * MILLISECOND + 2 * SECOND);
+    assertThat(isSlow(clone)).isFalse();
+
+    clone.hangStore(300 * MILLISECOND);
+    assertThat(site.cluster.runUntil(() -> isSlow(clone), 5 * SECOND)).as("one stall").isFalse();
+    clone.setApplyRate(30);
+    assertThat(site.cluster.runUntil(() -> isSlow(clone), 5 * SECOND)).isTrue();
+  }
+
   @Test
   void aServerThatWasStarvedHasItsLeaseAndIsReadyWhileItStillSaysThatItLags() {
     ReadSite site = warmSite(5, 200);
