@@ -81,6 +81,7 @@
 - [`maintain --resume` went on beside a live run](maintain-resumes-a-run-that-is-still-going.md)
 - [A maintenance that had waited ended a failed run's drain](maintain-that-waited-ends-a-failed-runs-drain.md)
 - [`maintain --without` never ran with a dead server](maintain-without-a-dead-server-never-runs.md)
+- [One stall made a clone fail `/ready`](one-stall-makes-a-clone-fail-ready.md)
 - [`open-for-reads` opened nothing on a drained server](open-for-reads-on-a-drained-server-opens-nothing.md)
 - [A paused maintenance and its successor could wait for each other](paused-maintain-and-its-successor-wait-for-each-other.md)
 - [Readmit let back either of two servers with one name](readmit-of-a-shared-name-lets-another-server-back.md)

@@ -9,4 +9,4 @@
 **Fix.** [The rule](../one-rule-for-leases.md) takes a restart for a server going apart. With no majority to stand in, the reader catches up first. One that has a
 sign of being behind, and no room, never gives that up.
 
-**Test.** `ExcuseHistoriesTest.aServerWithAFullDiskStaysBusyWhenItsMateRestarts`.
+**Test.** `LaggingReaderHistoriesTest.aServerWithAFullDiskStaysBusyWhenItsMateRestarts`.

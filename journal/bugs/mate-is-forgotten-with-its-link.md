@@ -11,4 +11,4 @@ A writer forgot such a reader, and the lease that it had granted, in the same wa
 
 **Cost.** One that dies before its entry reaches anyone is reported missing until a restart.
 
-**Test.** `ExcuseHistoriesTest.aWriterThatOnlyItsLinkMadeKnownIsNotForgottenWithThatLink`.
+**Test.** `LaggingReaderHistoriesTest.aWriterThatOnlyItsLinkMadeKnownIsNotForgottenWithThatLink`.

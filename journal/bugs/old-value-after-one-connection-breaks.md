@@ -9,4 +9,4 @@
 **Fix.** Both dial again at once, and only a failed dial counts as a death. Until then the writer waits out the lease, and the reader needs stand-ins. A killed
 server still delays a write by no more than one refused dial.
 
-**Test.** `ExcuseHistoriesTest.aBrokenConnectionExcusesNobody` and `LeaseHistoriesTest.aLateHelloOfADeadRunDoesNotEndTheWait`. The checker no longer excuses a reset.
+**Test.** `LaggingReaderHistoriesTest.aBrokenConnectionExcusesNobody` and `LeaseHistoriesTest.aLateHelloOfADeadRunDoesNotEndTheWait`. The checker no longer excuses a reset.

@@ -9,4 +9,4 @@
 **Fix.** `DiskPace` times the journal's syncs. A server whose sync takes over 500 ms, for changes that a mate had synced within 250, pulses as a full one does, and
 the tree moves around it. A plain threshold was not built: on a shared array it would take every server out of the tree at once.
 
-**Test.** `ExcuseHistoriesTest.aSlowDiskDoesNotCutOffItsSite`.
+**Test.** `LaggingReaderHistoriesTest.aSlowDiskDoesNotCutOffItsSite`.

@@ -8,5 +8,5 @@
 
 **Fix.** Under [the rule](../one-rule-for-leases.md), a pause of 300 ms ends every excuse. The server then needs each lease itself, or a catch-up.
 
-**Test.** `ExcuseHistoriesTest.aLongPauseEndsTheExcusesOfServersThatWereFrozenBefore` and `serversThatWereFrozenTogetherDoNotVouchForEachOther`. The simulator's
+**Test.** `LaggingReaderHistoriesTest.aLongPauseEndsTheExcusesOfServersThatWereFrozenBefore` and `serversThatWereFrozenTogetherDoNotVouchForEachOther`. The simulator's
 random faults now include overlapping pauses.

@@ -17,4 +17,4 @@ It does not if that server has no witness either.
 
 **What remains.** In a strict site the wait ends when the witness returns, a moment before the write is shown. The test's history, run with that setting, gave no stale answer, so nothing shows this yet.
 
-**Test.** `ExcuseHistoriesTest.aServerWithoutAWitnessStaysBusyWhenTheWriterRestarts`.
+**Test.** `LaggingReaderHistoriesTest.aServerWithoutAWitnessStaysBusyWhenTheWriterRestarts`.

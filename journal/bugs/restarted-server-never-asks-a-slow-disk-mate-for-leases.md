@@ -8,4 +8,4 @@
 
 **Fix.** At format 3 the pulse has a flag for each.
 
-**Test.** `ExcuseHistoriesTest.aRestartedServerAsksAMateWithASlowDiskForItsLease`. The revert has only the original script, which passes now.
+**Test.** `LaggingReaderHistoriesTest.aRestartedServerAsksAMateWithASlowDiskForItsLease`. The revert has only the original script, which passes now.

@@ -9,4 +9,4 @@ had that run's own lease. But that lease names only what the new run has acknowl
 
 **Fix.** Until a restart is accounted for, the writer's own lease replaces nobody's word. A read just after a restart may wait for a write that is not acknowledged yet.
 
-**Test.** `ExcuseHistoriesTest.aRestartedWritersLeaseDoesNotStandForItsEarlierRun`.
+**Test.** `LaggingReaderHistoriesTest.aRestartedWritersLeaseDoesNotStandForItsEarlierRun`.

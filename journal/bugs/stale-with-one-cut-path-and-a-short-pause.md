@@ -8,4 +8,4 @@
 
 **Fix.** Servers tell each other how many they count, and each side takes the largest count. Making a stand-in hold the writer's own lease first would also be exact, but a frozen writer would then stall reads.
 
-**Test.** `ExcuseHistoriesTest.aReaderThatOnlyAThirdServerHearsStillCountsAsPartOfTheSite` and `aServerThatOnlyTheOthersHearCountsAgainstTheirStandingIn`. The first asserts by itself, since the checker excuses its cut path.
+**Test.** `LaggingReaderHistoriesTest.aReaderThatOnlyAThirdServerHearsStillCountsAsPartOfTheSite` and `aServerThatOnlyTheOthersHearCountsAgainstTheirStandingIn`. The first asserts by itself, since the checker excuses its cut path.

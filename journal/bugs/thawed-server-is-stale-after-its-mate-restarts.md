@@ -9,4 +9,4 @@
 **Fix.** Under [the rule](../one-rule-for-leases.md), a new run's lease says nothing of the old run. A thawed server catches up with it, the voters and the remote
 witnesses.
 
-**Test.** `ExcuseHistoriesTest.aThawedServerShowsWhatItsOnlyMateSavedBeforeARestart` and `aSlowServerShowsWhatItsOnlyMateSavedBeforeARestart`.
+**Test.** `LaggingReaderHistoriesTest.aThawedServerShowsWhatItsOnlyMateSavedBeforeARestart` and `aSlowServerShowsWhatItsOnlyMateSavedBeforeARestart`.
