@@ -826,6 +826,7 @@
 - [The seeds queued behind other tests](seeds-queued-behind-other-tests.md)
 - [The short audit tried exports and backups only by chance](short-audit-tries-copies-only-by-chance.md)
 - [The simulator expected a session to outlive its only site](simulator-expected-a-session-to-outlive-its-only-site.md)
+- [The test of 389-ds failed where that server is installed](test-of-389-ds-fails-where-it-is-installed.md)
 - [A test relied on how far ldapsearch scrolls](test-relied-on-how-far-ldapsearch-scrolls.md)
 - [A test waited for a thread that missed its interrupt](test-waited-for-a-thread-that-missed-its-interrupt.md)
 - [A test of thread priorities failed once tests ran side by side](tests-ran-on-lowered-threads.md)

@@ -2,7 +2,7 @@
 # Runs inside throwaway-host: serves an empty base in 389 Directory Server, on the port in /mnt/port.
 ldconfig
 export PATH=/usr/sbin:/usr/bin
-useradd --system --user-group dirsrv
+id dirsrv &>/dev/null || useradd --system --user-group dirsrv
 mount -t tmpfs tmpfs /dev/shm
 mkdir -p /run/lock /var/lib/dirsrv /var/log/dirsrv
 sed -i 's/^with_systemd.*/with_systemd = 0/' /usr/share/dirsrv/inf/defaults.inf
