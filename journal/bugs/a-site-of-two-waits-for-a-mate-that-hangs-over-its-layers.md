@@ -6,6 +6,8 @@
 
 **Cause.** A server that hangs there cannot be told from a slow one, and the site has no quorum without it. See [holders that lag](../holders-that-lag.md#what-is-left).
 
-**Not tried.** The ready one could ask the voters to drop the other, as it does with a silent mate. A merely slow mate would then lose its clients in every large heal.
+The seed 430007151 on 1a96fcac shows a worse form, by our reading of its trace. The sound one mounted while the two could not reach each other, so it never waited, and the other never began to count its 40 s. Both stayed on the roster, and no write was saved within the checker's 60 s.
+
+**Not tried.** A server could begin that count as soon as a mate is ahead of it. The ready one could also ask the voters to drop the other, as it does with a silent mate. A merely slow mate would then lose its clients in every large heal.
 
 **Test.** `SickHoldersTest.aSiteHealsThoughAMemberIsSick` allows these sites 50 s.
