@@ -69,6 +69,13 @@ public final class Doubts {
       return passed ? Fate.PASSED : awaited.isEmpty() ? Fate.CLEAR : Fate.OPEN;
     }
 
+    /** The store may still show a write that counts as passed, so its open notices still matter. */
+    private Doubt remainder() {
+      Doubt rest = new Doubt(stamp, cells, since);
+      rest.awaited.addAll(awaited);
+      return rest;
+    }
+
     private boolean isUnder(WriteNotice notice) {
       return cells.stream().anyMatch(cell -> notice.covers(cell, stamp.version()));
     }
@@ -269,12 +276,14 @@ public final class Doubts {
     List<Long> doubtedUsns = new ArrayList<>(0);
     for (var each = doubts.entrySet().iterator(); each.hasNext(); ) {
       var next = each.next();
+      if (next.getValue().fate() == Fate.PASSED && next.getValue().settledUsn <= judgedUsn) {
+        answers.refuse(next.getKey(), next.getValue().settledUsn);
+        // Safety rule: reads-wait-for-doubts.
+        next.setValue(next.getValue().remainder());
+      }
       Doubt doubt = next.getValue();
       long waited = self.now() - doubt.since;
       if (doubt.fate() == Fate.CLEAR) {
-        each.remove();
-      } else if (doubt.fate() == Fate.PASSED && doubt.settledUsn <= judgedUsn) {
-        answers.refuse(next.getKey(), doubt.settledUsn);
         each.remove();
       } else if (waited > self.timing().write()) {
         doubt.passed = true;

@@ -54,6 +54,10 @@ class BrokenOrderRulesTest extends BrokenRules {
             PASSED,
             new Patch("Doubts", "doubtedUsns.add(next.getKey());", "")),
         order(
+            "they also wait for its other notices once it counts as passed",
+            "aWriteUnderTheNoticesOfTwoOwnersIsNotReadUntilTheSecondHasDecided",
+            new Patch("Doubts", "rest.awaited.addAll(awaited);", "")),
+        order(
             "only a read that does not rest on such a write goes ahead",
             PASSED,
             new Patch("HeldAnswers", "&& doubtedUsns.stream().noneMatch(it::restsOn)", "")));

@@ -99,6 +99,30 @@ class OrderHistoriesTest {
   }
 
   @Test
+  void aWriteUnderTheNoticesOfTwoOwnersIsNotReadUntilTheSecondHasDecided() {
+    Request plain = stranded();
+    Machine mate = cluster.site(owner.site()).stream().filter(it -> it != owner).toList().getLast();
+    send(create(Kind.INCREMENT, CELL, owner));
+    cluster.runUntil(() -> !mate.replica().ledger().notices().all().isEmpty(), SECOND);
+    owner.crash();
+    Request increment = create(Kind.INCREMENT, CELL, mate);
+    List<Machine> stamped = new ArrayList<>();
+    increment.onStamp = stamped::add;
+    send(increment);
+    assertThat(cluster.runUntil(() -> !stamped.isEmpty(), 20 * SECOND)).isTrue();
+    cluster.heal();
+    for (int turn = 0; turn < 100; turn++) {
+      read(far);
+      cluster.run(20 * MILLISECOND);
+    }
+    owner.start();
+
+    assertThat(judge(false)).isEqualTo(increment.number);
+    assertThat(increment.found).isEqualTo(requests.getFirst().number);
+    assertThat(plain.result).isEqualTo(Result.UNKNOWN);
+  }
+
+  @Test
   void aReadThatBeganBeforeAWriteWasPassedLearnsOfItHoweverLateItAsks() {
     Request plain = stranded();
     ReadStart before = far.replica().startRead();
