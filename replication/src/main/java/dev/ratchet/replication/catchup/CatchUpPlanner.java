@@ -134,7 +134,7 @@ public final class CatchUpPlanner {
     List<String> warnings = new ArrayList<>();
     List<String> slow =
         peers.all().stream()
-            .filter(peer -> peer.lags() && (supply.lendsTo(peer) || peer.holdsSeedSlot()))
+            .filter(peer -> peer.holdsUpFiles() && (supply.lendsTo(peer) || peer.holdsSeedSlot()))
             .map(Peer::address)
             .toList();
     if (!slow.isEmpty()) {
@@ -247,7 +247,6 @@ public final class CatchUpPlanner {
     if (hasOther) {
       self.note(Notice.CATCHING_UP, "leaving " + slow.address() + ", which does not keep up");
       sources.passOver(slow);
-      site.decline(slow);
     }
     return hasOther;
   }

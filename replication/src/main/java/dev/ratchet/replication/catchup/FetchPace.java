@@ -37,7 +37,10 @@ final class FetchPace {
   /** Called on every turn. */
   void measure(Intake intake) {
     long passed = self.now() - lookedAt;
-    ownMillis += intake.awaitsSource() ? Math.min(passed, self.overdueMillis()) : passed;
+    // The turns of a server that serves are judged against its mates', which may be as busy.
+    boolean turnsCount = !self.isServing() || peers.fitness().lags();
+    long stalled = turnsCount ? Math.min(passed, self.overdueMillis()) : 0;
+    ownMillis += intake.awaitsSource() ? stalled : passed;
     lookedAt = self.now();
     changedAt = intake.equals(last) ? changedAt : peers.clock().awake();
     last = intake;

@@ -440,10 +440,10 @@ final class LayerFetch {
             + " ms");
   }
 
-  /** The source, if it lags and this server waits for it. */
+  /** The source, if it holds up its files and this server waits for it. */
   @Nullable Peer laggingSource() {
     return loan.source() instanceof Peer source
-            && source.lags()
+            && source.holdsUpFiles()
             && (!(stage instanceof Copying copying) || copying.pace.isHeldUpBySource())
         ? source
         : null;

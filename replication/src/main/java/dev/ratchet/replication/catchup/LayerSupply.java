@@ -183,7 +183,7 @@ final class LayerSupply {
     for (Map.Entry<Peer, Loan> each : loans.entrySet()) {
       Peer peer = each.getKey();
       if (peer.isInReach()
-          && !peer.lags()
+          && !peer.holdsUpFiles()
           && peer.hello().site().equals(site)
           && each.getValue().behind <= mostBehind
           && (outdated == null || !outdated.equals(each.getValue().passedOn))) {

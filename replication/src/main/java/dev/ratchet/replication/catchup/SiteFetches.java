@@ -107,7 +107,7 @@ final class SiteFetches {
 
   private boolean mayHelp(Peer peer) {
     return peer.isInReach()
-        && !peer.lags()
+        && !peer.holdsUpFiles()
         && heard.getOrDefault(peer, Fetching.NOTHING).end() instanceof Position end
         && !declined.contains(end)
         && vector.position(end.run()) < end.usn();

@@ -12,8 +12,8 @@ import java.util.List;
 /**
  * A server keeps what it holds for others only while it keeps up. It judges that itself, since only
  * it can tell its own slowness from that of a server it waits for, and tells every peer. Whoever
- * gives out a loan, a slot or a role asks {@link Peer#lags}. No promise rests on the answer. See
- * journal/holders-that-lag.md.
+ * gives out a slot or a role asks {@link Peer#lags}, and a fetch of layers asks {@link
+ * Peer#holdsUpFiles}. No promise rests on the answer. See journal/holders-that-lag.md.
  */
 public final class Fitness {
   /** How a transfer of files to this server is going. */
@@ -98,7 +98,16 @@ public final class Fitness {
     } else if (suppliesSlowly) {
       return Cause.SUPPLY;
     }
-    return fetch == Fetch.LAGS || fetch == Fetch.OUTRUN ? Cause.FETCH : Cause.NONE;
+    return fetchesSlowly() ? Cause.FETCH : Cause.NONE;
+  }
+
+  private boolean fetchesSlowly() {
+    return fetch == Fetch.LAGS || fetch == Fetch.OUTRUN;
+  }
+
+  /** Late turns that cost a server its roles seldom slow a transfer. Lost packets always do. */
+  private boolean holdsUpFiles() {
+    return cause == Cause.NETWORK || suppliesSlowly || fetchesSlowly();
   }
 
   private void become(Cause found) {
@@ -113,8 +122,8 @@ public final class Fitness {
 
   /** A server that is apart from its site is of no use to other sites, however quick it is. */
   private void tell() {
-    Stalls home = new Stalls(turns.percent(), lags());
-    Stalls abroad = new Stalls(turns.percent(), lags() || echoes.isApart());
+    Stalls home = new Stalls(turns.percent(), lags(), holdsUpFiles());
+    Stalls abroad = new Stalls(turns.percent(), lags() || echoes.isApart(), holdsUpFiles());
     if (!home.equals(toldHome) || !abroad.equals(toldAbroad) || toldRevision != peers.revision()) {
       toldHome = home;
       toldAbroad = abroad;

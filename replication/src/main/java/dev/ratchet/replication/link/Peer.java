@@ -345,6 +345,11 @@ public final class Peer {
     return stalls.lags();
   }
 
+  /** Whether files pass through it so slowly that they are better fetched elsewhere. */
+  public boolean holdsUpFiles() {
+    return stalls.holdsUpFiles();
+  }
+
   /** Whether it stalls so often that a short lease would lapse many times a second. */
   public boolean stallsOften() {
     return stalls.percent() > OFTEN_PERCENT;

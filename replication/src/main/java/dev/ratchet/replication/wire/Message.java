@@ -73,9 +73,11 @@ public sealed interface Message {
   /**
    * The share of the last second that the sender lost to its processor or its network, and whether
    * it has fallen far behind its peers in that or in a transfer. It keeps no link open.
+   *
+   * @param holdsUpFiles it lags in a way that slows a transfer; false before format 6
    */
-  record Stalls(int percent, boolean lags) implements Message {
-    public static final Stalls NONE = new Stalls(0, false);
+  record Stalls(int percent, boolean lags, boolean holdsUpFiles) implements Message {
+    public static final Stalls NONE = new Stalls(0, false, false);
 
     @Override
     public boolean canWait() {

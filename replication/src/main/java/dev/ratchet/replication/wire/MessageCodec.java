@@ -89,7 +89,12 @@ public final class MessageCodec {
         }
       }
       case Pulse m -> writePulse(m, out.unsignedByte(2)).flag(m.pastGate()).flag(m.vouched());
-      case Message.Stalls m -> out.unsignedByte(112).varLong(m.percent()).flag(m.lags());
+      case Message.Stalls m -> {
+        out.unsignedByte(112).varLong(m.percent()).flag(m.lags());
+        if (format >= Format.SIXTH) {
+          out.flag(m.holdsUpFiles());
+        }
+      }
       case Message.Echo m -> out.unsignedByte(113).flag(m.returns());
       case TimeAsk m -> out.unsignedByte(110).signedVarLong(m.askedAt());
       case Message.ClusterTime m ->
@@ -243,7 +248,7 @@ public final class MessageCodec {
               format < Format.SIXTH || in.flag(),
               format);
       case 2 -> readPulse(in);
-      case 112 -> new Message.Stalls(in.varInt(), in.flag());
+      case 112 -> new Message.Stalls(in.varInt(), in.flag(), format >= Format.SIXTH && in.flag());
       case 113 -> new Message.Echo(in.flag());
       case 110 -> new TimeAsk(in.signedVarLong());
       case 144 ->
