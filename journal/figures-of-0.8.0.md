@@ -5,7 +5,7 @@ Measured by a model, on a virtual machine with 32 AMD EPYC cores and 128 GiB tha
 
 ## A revert, and serving
 
-The new build is commit a2006472 with [two small changes](bugs/a-busy-relay-makes-a-heal-fetch-twice.md) to when a fetch of layers counts as slow. Both builds had their start-up caches.
+The new build is commit a2006472 with two small changes to when a fetch of layers counts as slow, which [another fix](bugs/a-busy-relay-makes-a-heal-fetch-twice.md) has replaced. Both builds had their start-up caches.
 
     ratchet bench revert --entries 200000 --writes 1000 --seconds 10 --warm-up 10 --cpus 0-5/6-11/12-17
 
@@ -61,11 +61,34 @@ Each build generates its own backlog. 0.7.0's changes are smaller, but it merges
 | Failed sign-ins | 0, 300, 171 | 0, 0, 50 |
 | Failed writes | 795, 903, 889 | 0, 63, 522 |
 
-**Two of the three new runs were half as slow again as 0.7.0,** because [the backlog crossed twice](bugs/a-busy-relay-makes-a-heal-fetch-twice.md). None stalled.
+**Two of the three new runs were half as slow again as 0.7.0,** because [the backlog crossed twice](bugs/a-busy-relay-makes-a-heal-fetch-twice.md). That has since been fixed, and these runs were not repeated. None stalled.
 The clients' rows cover the 40 s after the cut ended. The worst waits came after the mount, in both builds, and the first two new runs had seen little or nothing of that time. So those rows show no gain.
 
 With the two changes, one run took 19.2 s, was current after 21.3, and carried 284 MB. No server lagged in it, so it does not show that they help.
 Another was ended by our own time limit of 340 s for all its steps, and has no result. Both had start-up caches.
+
+## A heal beside a busy relay
+
+This compares commit b64b6800 with the same and [the fix](bugs/a-busy-relay-makes-a-heal-fetch-twice.md), without start-up caches. 0.7.0 was not run.
+
+    testing/rig/run heal --checkout CHECKOUT --work DIR --entries 1000000 --backlog 2000000 --mates 22 --sick \
+      --link 50mbit --round-trip-ms 40 --writes 215 --source-writes 500 --reads 1200 --quiet 0 --runs 1 \
+      --settle 10 --load-seconds 60 --no-scan --java-opts='-Xmx1500m -XX:ActiveProcessorCount=4' \
+      --cpus 0-22/23-28/23-28/29-31/0-22
+
+The rig was altered: one mate stood still for 40 ms of every 100, none was killed, and a run ended with the heal. So no answer was checked.
+The host was overloaded during the first three of six runs, and our limit of 210 s for all steps ended them. One had not reached its heal, and is left out. A server lagged in all the others but the first with the fix.
+
+| | Before | With the fix |
+|---|---|---|
+| The last server shows the backlog, s | cut off after about 60, 36.4 | cut off after about 40, 45.4, 32.9 |
+| Fetches begun over the WAN | 2 or more, 1 | 1, 1, 1 |
+| Fetches begun by the 23 | 200, 48 | 23, 23, 31 |
+| Sources left | 18, 1 | 0, 0, 1 |
+| One offer, MiB | 82 and 102, 55 | 75, 63, 55 |
+| What crossed the line, MB | unknown, 63 | unknown, 77, 63 |
+
+**The chain holds better, but no gain in time is shown.** The line needs only 10 to 12 s for those bytes. We did not find out where the rest went.
 
 ## A heal beside a slow and a killed server
 

@@ -19,7 +19,7 @@ On separate machines, two starved witnesses also seem to have made a healthy ser
 ## The rule
 
 **A server that falls far behind its peers for three seconds in a row *lags*, and says so to all of them. Nobody gives it anything to hold, and nobody waits for what it holds.**
-Far is a factor of four. `Lag` has that rule, `Fitness` gives the word, and `Peer.lags` is all that the others ask.
+Far is a factor of four. `Lag` has that rule, `Fitness` gives the word, and the others ask `Peer.lags`. A fetch of layers asks `Peer.holdsUpFiles`, for which [late turns alone are not enough](bugs/a-busy-relay-makes-a-heal-fetch-twice.md).
 
 The server judges itself, because only it can tell its own slowness from that of a server it waits for. Everyone behind a slow link in a chain is as slow, and nobody has a change before a slow root does.
 
@@ -27,7 +27,7 @@ The server judges itself, because only it can tell its own slowness from that of
 |---|---|
 | Turns that begin late (`TurnPace`) | Over 5% of the time and four times the peers' median, or it runs for under a quarter as long as they do. A site of one or two also compares with other sites, but four times their median counts only if it is four times the mate's loss too. |
 | Echoes that are overdue from all of three peers (`Echoes`) | The same. One lossy peer delays only its own echo, so its mates do not blame themselves. |
-| A transfer of files (`FetchPace`) | Under 16 MB/s, while it mostly waits for its own disk or processor, or loses packets. |
+| A transfer of files (`FetchPace`) | Under 16 MB/s, while it mostly waits for its own disk or processor, or loses packets. If it serves, the processor counts only while it lags. |
 | Supplying layers (`SupplyPace`) | Under 4 MB/s, while it mostly waits for its own disk. The bar is lower, since the next source may lie beyond a WAN. |
 
 A transfer has no peer to compare with, so it is held to a quarter of what a sound disk takes. That is safe where all disks are slow: a chain exists to spare the source's link, and a borrower that waits for its own disk is not using that link.
@@ -39,12 +39,12 @@ A wrong verdict costs bandwidth or a change of roles. No promise rests on it, so
 
 | What | Who waits | It ends when the holder |
 |---|---|---|
-| Loan of layers (`LayerSupply`) | Its site's other borrowers | Lags. It goes on fetching, beside the next. After 30 s without a byte it gives the files back too. |
-| Place in a chain, and a site's one fetch over the WAN (`SiteFetches`) | Those behind it | Lags. |
+| Loan of layers (`LayerSupply`) | Its site's other borrowers | Holds up files. It goes on fetching, beside the next. After 30 s without a byte it gives the files back too. |
+| Place in a chain, and a site's one fetch over the WAN (`SiteFetches`) | Those behind it | Holds up files. |
 | Slot for a copy (`Streams`) | Copies and bulk pulls | Lags. A server at its gate never keeps out one that serves. |
 | The same slot's hold on trims (`Trimmer`) | The source's disk | Has stored nothing for 30 s. A slow copy needs the journal to the end. |
 | Slot for a bulk pull (`Streams`) | The same | Takes under one window in 2 s. The source sees that itself. |
-| Being the source of layers or a replay (`Sources`) | Its borrower | Lags, offers or sends nothing for 10 s, or owes a stream for 2 s while it talks. It then comes last for this catch-up. |
+| Being the source of layers or a replay (`Sources`) | Its borrower | Holds up files, lags in a replay, offers or sends nothing for 10 s, or owes a stream for 2 s while it talks. It then comes last for this catch-up. |
 | Being the source of a copy (`SeedFetch`) | A new server | Sends nothing for 30 s, as before. One that lags is chosen last. |
 | Mount barrier (`MountBarrier`) | Its site | Has kept a ready mate waiting for one grace if it lags, or else for four, or has been left behind. It then pulses as a full disk does, and leaves the members. |
 | Parent, root, a site's WAN link (`ParentChoice`) | Its subtree | Lags, has a slow disk, or is silent for 100 ms. |

@@ -1,17 +1,21 @@
 # A busy relay makes a heal fetch twice
 
-**Found by** a model, [on the rig](../figures-of-0.8.0.md#a-site-of-23-heals). It is **open**, and new in 0.8.0. It costs time, and no answer was wrong.
+**Found by** a model, [on the rig](../figures-of-0.8.0.md#a-site-of-23-heals). No release had it. It cost time, and no answer was wrong.
 
-**How it shows.** A site of 23 that was short of processor time healed over 200 Mbit/s in 44 and 45 s, where 0.7.0 took 28 to 31. Over twice the backlog's bytes crossed the line. In a run where no server lagged during the fetch, it took 19 s.
+**How it showed.** A site of 23 that was short of processor time healed over 200 Mbit/s in 44 and 45 s, where 0.7.0 took 28 to 31. Over twice the backlog's bytes crossed the line.
 
-**Cause.** A server [leaves a source that lags](../holders-that-lag.md) once one second has brought under 16 MB. A fetch may be that slow as its chain forms, and on a line of under 128 Mbit/s it always is.
-In both slow runs a server said that it was short of processor time, a fetch was left within half a second, and further fetches began over the WAN. Those share the line, so each looks slow too. A new source may have other files, and the fetch then begins from nothing.
+**Cause.** There were three.
 
-On a slow line there is a second way in. `FetchPace` counts late turns as the server's own fault, so equally busy mates all lag. In the simulator all four of a starved site did.
+1. A server [left a source that lagged](../holders-that-lag.md) for any reason, once one second had brought under 16 MB. Turns that are late for 5% of the time can cost a server its roles, but say nothing of a transfer.
+2. In leaving, it declined that source's offer. The whole chain passes on the same offer, so it then saw no fetch in its site, and began another over the WAN.
+3. `FetchPace` counted late turns as the server's own fault, so on a slow line equally busy mates all lagged.
 
-**What was tried.** Two small changes, which passed the simulator's tests:
+**Fix.** A server also says whether it *holds up files*: it lags in a fetch or in supplying, or loses packets. Only that ends its loan or its place in a chain. Peers before format 6 neither get that word nor give it.
+Whoever leaves a relay declines nothing, and joins the server before it. A server that serves counts its late turns against its fetch only while it lags.
 
-1. A server that serves does not count its late turns in `FetchPace`, since `TurnPace` judges those against its mates'. That ends the second way in. The rig's servers still left sources that lagged.
-2. A source is left only after three slow seconds in a row. No run has shown its gain yet.
+**What lost.** Leaving a source only after three slow seconds. On a slow line every second is slow.
 
-**Test.** None yet. `testing/rig/run heal --mates 22` showed it in two runs of three.
+**What is left.** If the chain's first server holds up files, another fetches over the WAN, and the first goes on too. A starved source that is not itself fetching is kept, as in 0.7.0.
+[On the rig](../figures-of-0.8.0.md#a-heal-beside-a-busy-relay) the backlog crossed once, but those runs show no gain in time.
+
+**Test.** `BusyRelayTest`. Eight of its nine cases fail without the fix. The ninth guards against a ring, when the first server hangs.
