@@ -151,6 +151,7 @@
 - [A unique rule with no index stopped sign-ins](unique-rule-without-an-index-stops-sign-ins.md)
 - [A voter that was reverted unseen elected a second owner](voter-reverted-unseen-elects-a-second-owner.md)
 - [A write that waited for the next owner undid a newer one](write-that-waits-for-the-owner-undoes-a-newer-one.md)
+- [A write under two owners' notices was read too early (fixed)](write-under-two-owners-notices-is-read-too-early.md)
 
 ## Following an old directory
 
@@ -1179,6 +1180,7 @@
 - [A sign-in in a cut does not end the source's count of typos](sign-in-in-a-cut-does-not-end-the-sources-count.md)
 - [Writes seemed to have become slow during a cut](slow-writes-of-a-generated-cut.md)
 - [A server with a long journal that no run had written threw at its start](summary-before-the-first-run.md)
+- [Unclear answers in a race without a fault (open)](unclear-answers-in-a-race-without-a-fault.md)
 - [Servers that a writer had not counted stood in for it](uncounted-server-stands-in.md)
 - [The upgrade ended a role that had been widened on purpose](upgrade-voids-rules-that-were-widened.md)
 - [A server that warmed up had its clients cut off](warming-up-cut-clients-off.md)
