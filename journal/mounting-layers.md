@@ -24,7 +24,7 @@ A **mount** is one journal record with the files' names, each origin's new head,
 
 1. **No effect without its cause** (`mount-whole-prefix`, for `journal-in-order`). A prefix of any journal is closed under causes, and so is a union of such sets. The receiver checks by itself that its heads and the layers' spans chain up to
    every head of the offer. It then holds its old set and one whole prefix of the source's journal, which is what a pull to that point would have given. So the vector means what it meant.
-   Within a mount there is no order, but nobody can see part of one. Control records keep the source's order.
+   Within a mount there is no order, but nobody can see part of one. Control records are [sorted so that causes come first](bugs/a-mount-takes-control-records-out-of-order.md).
 2. **`show-only-witnessed`.** A mount is applied under the same rule as a batch. A stream sends only its heads, and the puller goes past them only if it holds them. So a witness's confirmation still means that it holds every change.
    For this reason a layer need not hold only saved changes, and a server at its gate may supply one.
 3. **It can supply others** (`mounts-stay-on-offer`). Until the store has a mount, the server passes on the offer that it took. Whoever holds its journal up to the mount can use that. Afterwards its store offers it.

@@ -62,7 +62,9 @@ final class SalvagedMount {
             .allMatch(layer -> layer.head().isCoveredBy(origin -> gain.head(origin).usn()));
     List<LayerRef> files = layers.stream().map(LayerOffer.Layer::file).toList();
     LayerHead thinned = LayerHead.EMPTY.then(new Mount(files, ranges, gain.controls).head());
-    return exact && !ranges.isEmpty() ? new Mount(files, ranges, thinned.controls()) : null;
+    return exact && !ranges.isEmpty()
+        ? new Mount(files, ranges, Mount.causesFirst(thinned.controls()))
+        : null;
   }
 
   private void add(Batch batch) {

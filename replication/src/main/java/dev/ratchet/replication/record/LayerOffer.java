@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * whose heads it continues, so it can be passed on.
  *
  * @param heads every origin's at that point, the least recent first
- * @param layers in the journal's order
+ * @param layers in the journal's order; but they may overlap, so one may have a cause of an earlier
+ *     one
  */
 public record LayerOffer(Position end, List<CountedHead> heads, List<Layer> layers) {
   /** A file, and what it holds. */
@@ -87,7 +88,7 @@ public record LayerOffer(Position end, List<CountedHead> heads, List<Layer> laye
     return new Mount(
         lacking.stream().map(Layer::file).toList(),
         ranges,
-        all.build().controls().stream()
+        Mount.causesFirst(all.build().controls()).stream()
             .filter(control -> control.originUsn() > held.applyAsLong(control.origin()))
             .toList());
   }

@@ -6,6 +6,7 @@ import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.RunId;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -29,6 +30,12 @@ public record Mount(List<LayerRef> layers, List<Range> ranges, List<Change> cont
     public long lastUsn() {
       return afterUsn + mount.count();
     }
+  }
+
+  /** The order of a new mount's records. A USN is a count, so an effect's is above its cause's. */
+  public static List<Change> causesFirst(List<Change> controls) {
+    // Safety rule: journal-in-order.
+    return controls.stream().sorted(Comparator.comparingLong(Change::originUsn)).toList();
   }
 
   static Mount read(ByteReader in) {

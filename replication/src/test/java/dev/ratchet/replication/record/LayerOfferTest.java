@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LayerOfferTest {
   private static final RunId ORIGIN = new RunId(1, 1);
@@ -48,11 +50,40 @@ class LayerOfferTest {
     assertThat(made.then(open).controls()).isEmpty();
   }
 
+  /** The server that passes the offer on held the cause, and left out its first layer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRecordIsMountedAfterACauseThatOnlyALaterLayerHas(boolean sameOrigin) {
+    RunId settler = sameOrigin ? ORIGIN : new RunId(2, 2);
+    Change proposal =
+        new Change(
+            new Stamp(0, 9, ORIGIN, 1), 0, true, new Control.Proposal(List.of("a")).encode());
+    byte[] settles = new Control.Settlement(proposal.stamp()).encode();
+    Change settlement = new Change(new Stamp(0, 5, settler, 2), sameOrigin ? 1 : 0, true, settles);
+    List<CountedHead> heads =
+        sameOrigin
+            ? List.of(new CountedHead(ORIGIN, 2, 2))
+            : List.of(new CountedHead(ORIGIN, 1, 1), new CountedHead(settler, 2, 1));
+    LayerOffer passedOn =
+        new LayerOffer(
+            new Position(settler, 2),
+            heads,
+            List.of(
+                layer(LayerHead.of(List.of(settlement))),
+                layer(LayerHead.of(List.of(proposal, settlement)))));
+
+    assertThat(passedOn.mountOn(origin -> new CountedHead(origin, 0, 0)).controls())
+        .extracting(Change::stamp)
+        .containsExactly(proposal.stamp(), settlement.stamp());
+  }
+
+  private static LayerOffer.Layer layer(LayerHead head) {
+    return new LayerOffer.Layer(new LayerRef("0".repeat(32), 0, 1), head);
+  }
+
   private static LayerOffer offer(LayerHead head) {
     return new LayerOffer(
-        new Position(ORIGIN, 12),
-        List.of(new CountedHead(ORIGIN, 12, 12)),
-        List.of(new LayerOffer.Layer(new LayerRef("0".repeat(32), 0, 1), head)));
+        new Position(ORIGIN, 12), List.of(new CountedHead(ORIGIN, 12, 12)), List.of(layer(head)));
   }
 
   private static LayerHead head(long first, long last) {

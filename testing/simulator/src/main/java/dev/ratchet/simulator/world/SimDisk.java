@@ -15,6 +15,7 @@ import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.record.PlainChanges;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,7 +154,11 @@ final class SimDisk implements Disk, Journal {
     }
   }
 
-  /** Returns what the mount's files add to this disk, which its record must describe exactly. */
+  /**
+   * Returns what the mount's files add to this disk, which its record must describe exactly. A
+   * store takes them at once, so only the control records have an order. The checkers get all in
+   * that one.
+   */
   private List<Change> place(Mount mount) {
     BitSet held = (BitSet) image.held.clone();
     List<Change> added = new ArrayList<>();
@@ -165,6 +170,7 @@ final class SimDisk implements Disk, Journal {
         }
       }
     }
+    added.sort(Comparator.comparingLong(Change::originUsn));
     LayerHead head = LayerHead.of(added);
     Violation.unless(
         head.isCoveredBy(headsOf(mount.head())) && mount.isCoveredBy(headsOf(head)),
