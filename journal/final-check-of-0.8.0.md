@@ -51,6 +51,32 @@ None of those runs happened to ask a just-reverted server about an operator. So 
 - The check that a cut-off site goes on saving reported 17 refusals. Thirteen were busy (51) for a session that had been in the other site, which the guarantees promise, so the check was wrong. Four were unavailable (52) from a server that the overloaded host had frozen.
 - One restored server had three entries too many. The model had added them by hand during the comparison.
 
+## The check again, on commit 5a5b7d77
+
+The same three runs were played again after the day's fixes, side by side on twelve cores: 157,999 requests and 29 faults. Every row of the table held, with the change log's copy, and all 27 forgeries were caught. The slowest convergence took 16 s.
+Three small changes of the protocol came after that: [a mount's order](bugs/a-mount-takes-control-records-out-of-order.md), [a doubt under two owners](bugs/write-under-two-owners-notices-is-read-too-early.md) and [a heal's chain](bugs/a-busy-relay-makes-a-heal-fetch-twice.md).
+
+A second model found four of the recorder's excuses wider than the manual: busy for any session, any partition within 5 s, a new invocation ID after any power cut, and a refusal by any frozen server.
+This run listed 18 excused reports. Fourteen were refusals by a frozen server during a partition, which is a known issue. Four were counts of wrong passwords in a partition. We read two of those: in one the guesses fell on both sides, and in the other the new password had been set on the far side.
+
+## Seeds
+
+The aim was 100,000 fresh seeds of each kind with no failure. **It is missed.** A seed costs about 0.6 s of a core, so each search needs 17 core-hours, and they had only what the other checks left idle.
+
+| Commit | Kind | Seeds | Failed | What they found |
+|---|---|---|---|---|
+| 28bb17a7 | Faults | 10,000 | 2 | [A wait for a newcomer](bugs/a-site-of-two-waits-for-a-newcomers-fetch.md), which is fixed, and [a wait for a hung mate](bugs/a-site-of-two-waits-for-a-mate-that-hangs-over-its-layers.md) |
+| 28bb17a7 | Races | Under 8,000 | 3 | [A needless `saved alone`](bugs/a-write-that-had-crossed-said-saved-alone.md), which is fixed, and twice [a site that saved alone a little early](bugs/a-moving-link-shortens-the-five-seconds.md) |
+| 1a96fcac | Faults | 15,000 | 3 | [A mount's order](bugs/a-mount-takes-control-records-out-of-order.md), which is fixed. Twice a server of a site of two saved no write beside a sick one. We traced one of those, to the hung mate. |
+| 1a96fcac | Races | 20,000 | 19 | [A wrong read](bugs/write-under-two-owners-notices-is-read-too-early.md), which is fixed, and three [unclear answers](bugs/unclear-answers-in-a-race-without-a-fault.md). In 15 a site showed a write too early, and the four that we traced had a moving link. |
+CANDIDATE
+Until then the races had been played for only 1,200 seeds. Two faults of safety each took over 10,000 seeds to show, so a longer search would probably find more.
+
+## The long tier
+
+It was not run whole. Its scripts for the known issues all failed as expected, and its tests of real exports and of other servers passed, after [one was mended](bugs/test-of-389-ds-fails-where-it-is-installed.md).
+Its million seeds, its hour of the model, its simulated writes and the whole audit were not run. The store's model passed 37 of 201 tests, and was then stopped.
+
 ## What stays
 
 [The audit](../docs/audit.md) has two more faults: `change-log` and `disabled-operator`.

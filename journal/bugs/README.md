@@ -1134,6 +1134,7 @@
 
 - [A few letters do not match their capitals](a-few-letters-do-not-match-their-capitals.md)
 - [A server whose disk hung kept its loan or slot](a-hung-borrower-kept-its-loan.md)
+- [A mount took control records out of order](a-mount-takes-control-records-out-of-order.md)
 - [A moving WAN link shortens the five seconds (open)](a-moving-link-shortens-the-five-seconds.md)
 - [A server that was left out asked without a pause](a-server-that-was-left-out-asked-without-pause.md)
 - [A slow server holds up its chain](a-slow-server-holds-up-its-chain.md)
