@@ -54,7 +54,7 @@ None of those runs happened to ask a just-reverted server about an operator. So 
 ## The check again, on commit 5a5b7d77
 
 The same three runs were played again after the day's fixes, side by side on twelve cores: 157,999 requests and 29 faults. Every row of the table held, with the change log's copy, and all 27 forgeries were caught. The slowest convergence took 16 s.
-Three small changes of the protocol came after that: [a mount's order](bugs/a-mount-takes-control-records-out-of-order.md), [a doubt under two owners](bugs/write-under-two-owners-notices-is-read-too-early.md) and [a heal's chain](bugs/a-busy-relay-makes-a-heal-fetch-twice.md).
+Three small changes of the protocol came after that: [a mount's order](bugs/a-mount-takes-control-records-out-of-order.md), [a doubt under two owners](bugs/write-under-two-owners-notices-is-read-too-early.md) and [a heal's chain](bugs/a-busy-relay-makes-a-heal-fetch-twice.md). A tester tried the last on real servers, and the other two have only the simulator's checks and CI.
 
 A second model found four of the recorder's excuses wider than the manual: busy for any session, any partition within 5 s, a new invocation ID after any power cut, and a refusal by any frozen server.
 This run listed 18 excused reports. Fourteen were refusals by a frozen server during a partition, which is a known issue. Four were counts of wrong passwords in a partition. We read two of those: in one the guesses fell on both sides, and in the other the new password had been set on the far side.
@@ -69,8 +69,10 @@ The aim was 100,000 fresh seeds of each kind with no failure. **It is missed.** 
 | 28bb17a7 | Races | Under 8,000 | 3 | [A needless `saved alone`](bugs/a-write-that-had-crossed-said-saved-alone.md), which is fixed, and twice [a site that saved alone a little early](bugs/a-moving-link-shortens-the-five-seconds.md) |
 | 1a96fcac | Faults | 15,000 | 3 | [A mount's order](bugs/a-mount-takes-control-records-out-of-order.md), which is fixed. Twice a server of a site of two saved no write beside a sick one. We traced one of those, to the hung mate. |
 | 1a96fcac | Races | 20,000 | 19 | [A wrong read](bugs/write-under-two-owners-notices-is-read-too-early.md), which is fixed, and three [unclear answers](bugs/unclear-answers-in-a-race-without-a-fault.md). In 15 a site showed a write too early, and the four that we traced had a moving link. |
-CANDIDATE
-Until then the races had been played for only 1,200 seeds. Two faults of safety each took over 10,000 seeds to show, so a longer search would probably find more.
+| The release's code | Faults | 5,000 | 1 | A damaged server that every copy lacks changes for, which is a [known issue](../docs/known-issues.md). That is seed 450003033, and it fails on 5a5b7d77 too. |
+| The release's code | Races | 5,000 | 3 | A site showed a write too early, in seeds 460003624, 460004074 and 460004296. We did not trace them. |
+
+Before this check the races had been played for only 1,200 seeds. Two faults of safety each took over 10,000 seeds to show, so a longer search would probably find more.
 
 ## The long tier
 
