@@ -59,7 +59,7 @@ record CommandGate(AdminSessions sessions, CommandTickets tickets, CommandAudit 
       return answer.make();
     }
     String actor = "operator:" + ServedDirectory.operatorOf(request);
-    // A command of release 0.7.0 neither names itself nor says when it begins.
+    // A change that names no command counts by itself.
     String begins = request.header(ClusterAccess.BEGINS_HEADER);
     if (!begins.isEmpty()
         || (request.header(ClusterAccess.COMMAND_HEADER).isEmpty() && changes(request))) {

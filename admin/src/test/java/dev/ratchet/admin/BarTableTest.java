@@ -19,7 +19,6 @@ import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
 import dev.ratchet.interop.exporting.ExportWarning;
 import dev.ratchet.interop.exporting.Exporter;
-import dev.ratchet.model.Format;
 import dev.ratchet.readonly.source.Redaction;
 import dev.ratchet.reconcile.api.Undoing;
 import dev.ratchet.reconcile.recover.BackupEntries;
@@ -406,8 +405,7 @@ class BarTableTest extends TwoStores {
               store.record(
                   journal.subList((int) store.bookmark().usn(), journal.size()),
                   journal.size(),
-                  east.directory.schema(),
-                  Format.NEWEST);
+                  east.directory.schema());
             }
 
             @Override

@@ -3,7 +3,6 @@ package dev.ratchet.history;
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.history.ValueChange.Form;
 import dev.ratchet.model.Change;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Schema;
@@ -40,21 +39,18 @@ final class ChangeEvents {
   private final Stamp stamp;
   private final Provenance provenance;
   private final Schema schema;
-  private final boolean isDetailed;
 
   /** By entry. Only a group that is its own member could have two, and its own comes first. */
   private final Map<Long, Event> events = new LinkedHashMap<>();
 
-  private ChangeEvents(Stamp stamp, Provenance provenance, Schema schema, int format) {
-    isDetailed = format >= Format.SIXTH;
+  private ChangeEvents(Stamp stamp, Provenance provenance, Schema schema) {
     this.stamp = stamp;
     this.provenance = provenance;
     this.schema = schema;
   }
 
-  /** {@code format} is the one that all keepers can read by now. */
-  static Collection<Event> of(Change change, Provenance provenance, Schema schema, int format) {
-    ChangeEvents found = new ChangeEvents(change.stamp(), provenance, schema, format);
+  static Collection<Event> of(Change change, Provenance provenance, Schema schema) {
+    ChangeEvents found = new ChangeEvents(change.stamp(), provenance, schema);
     List<Op> ops = Payload.decode(change.payload());
     provenance.overwritten().forEach(each -> found.edited(ops, each));
     for (Op op : ops) {
@@ -98,9 +94,7 @@ final class ChangeEvents {
       put(op.id(), Event.Kind.UNDELETE, old, nameOfReturning(ops, found.op(), old), values);
     } else if (!values.isEmpty()) {
       put(op.id(), Event.Kind.MODIFY, null, null, values);
-    } else if (op.id() == EntryId.CONFIG
-        && !provenance.author().command().subject().isEmpty()
-        && isDetailed) {
+    } else if (op.id() == EntryId.CONFIG && !provenance.author().command().subject().isEmpty()) {
       put(op.id(), Event.Kind.UNDO, null, null, List.of());
     }
   }
@@ -172,8 +166,7 @@ final class ChangeEvents {
   /** False unless it is an edit of a single value. */
   private boolean noteAgain(
       Edit edit, Map<String, ValueChange> changes, Map<String, ValueChange> unchanged) {
-    Map<String, ValueChange> into =
-        isDetailed && !provenance.author().isServer() ? unchanged : new HashMap<>(1);
+    Map<String, ValueChange> into = provenance.author().isServer() ? new HashMap<>(1) : unchanged;
     switch (edit) {
       case Edit.Value it -> edit(into, it.attribute(), it.value(), it.present());
       case Edit.MemberName it -> edit(into, it.kind().attribute(), it.value(), it.present());
@@ -210,9 +203,6 @@ final class ChangeEvents {
 
   private ValueChange detailed(
       ValueChange change, @Nullable ValueChange unchanged, @Nullable Stamp place) {
-    if (!isDetailed) {
-      return change;
-    }
     ValueChange again =
         unchanged == null ? null : asWritten(schema.attr(change.attribute()).type(), unchanged);
     return new ValueChange(

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -109,11 +111,15 @@ public final class HistoryStore implements AutoCloseable {
     return bookmark;
   }
 
-  /**
-   * Takes consecutive changes of the journal, of which the last has that USN. {@code format} is the
-   * cluster's.
-   */
-  public synchronized void record(List<Change> changes, long lastUsn, Schema schema, int format) {
+  /** Takes consecutive changes of the journal, of which the last has that USN. */
+  public void record(List<Change> changes, long lastUsn, Schema schema) {
+    record(changes, lastUsn, (change, provenance) -> ChangeEvents.of(change, provenance, schema));
+  }
+
+  synchronized void record(
+      List<Change> changes,
+      long lastUsn,
+      BiFunction<Change, Provenance, Collection<Event>> eventsOf) {
     Stretches events = new Stretches();
     PlainOp scratch = new PlainOp();
     for (Change change : changes) {
@@ -128,7 +134,7 @@ public final class HistoryStore implements AutoCloseable {
         continue;
       }
       if (Payload.provenance(change.payload(), scratch) instanceof Provenance provenance) {
-        stretch.addAll(ChangeEvents.of(change, provenance, schema, format));
+        stretch.addAll(eventsOf.apply(change, provenance));
       } else {
         completeFromMillis = Math.max(completeFromMillis, change.stamp().timeMillis());
         run.expire(change.originUsn());

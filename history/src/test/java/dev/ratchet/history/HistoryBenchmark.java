@@ -3,7 +3,6 @@ package dev.ratchet.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.model.Change;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Schema;
@@ -58,7 +57,7 @@ public final class HistoryBenchmark {
                   1_800_000_000_000L + made++ * pace / 1000,
                   random));
         }
-        store.record(step, made, Schema.standard(), Format.NEWEST);
+        store.record(step, made, Schema.standard());
       }
       System.out.printf(
           "%d ns of CPU and %d bytes a change%n",

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.model.Change;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Schema;
@@ -65,13 +64,11 @@ class HistoryStoreTest {
     whole.record(
         LongStream.rangeClosed(3001, last - 1500).mapToObj(quick).toList(),
         last - 1500,
-        Schema.standard(),
-        Format.NEWEST);
+        Schema.standard());
     whole.record(
         LongStream.rangeClosed(last - 1499, last).mapToObj(quick).toList(),
         last,
-        Schema.standard(),
-        Format.NEWEST);
+        Schema.standard());
     long since = quick.apply(last - 3499).stamp().timeMillis();
 
     assertThat(usns(whole, new Query(EntryId.NONE, null, since, Long.MAX_VALUE, "")))
@@ -174,18 +171,14 @@ class HistoryStoreTest {
             .mapToObj(
                 usn -> change(busy, usn, edge - 2000 + usn / 50 + random.nextInt(1500), "title", 4))
             .toList();
-    whole.record(changes, 1, Schema.standard(), Format.NEWEST);
+    whole.record(changes, 1, Schema.standard());
     List<List<Change>> parts =
         new ArrayList<>(changes.stream().gather(Gatherers.windowFixed(37)).toList());
-    behind.record(parts.getLast(), 1, Schema.standard(), Format.NEWEST);
+    behind.record(parts.getLast(), 1, Schema.standard());
     while (behind.wanted() instanceof byte[] wanted) {
       byte[] supplied = whole.supply(wanted);
       Collections.shuffle(parts, random);
-      behind.record(
-          parts.stream().limit(30).flatMap(List::stream).toList(),
-          1,
-          Schema.standard(),
-          Format.NEWEST);
+      behind.record(parts.stream().limit(30).flatMap(List::stream).toList(), 1, Schema.standard());
       assertThat(behind.take(supplied)).isTrue();
     }
     behind.close();
@@ -221,7 +214,7 @@ class HistoryStoreTest {
 
   @Test
   void noSecretIsStored() {
-    behind.record(List.of(change(1, "userPassword")), 1, Schema.standard(), Format.NEWEST);
+    behind.record(List.of(change(1, "userPassword")), 1, Schema.standard());
     assertThat(behind.page(BY_JOB).events().getFirst().values())
         .containsExactly(
             new ValueChange("userPassword", ValueChange.Form.SECRET, List.of(), List.of()));
@@ -249,8 +242,7 @@ class HistoryStoreTest {
             .mapToObj(usn -> change(RUN, usn, START - usn / 2 % 3 * day, "description", 1))
             .toList(),
         50,
-        Schema.standard(),
-        Format.NEWEST);
+        Schema.standard());
     assertThat(read(behind, 4, 45)).isEqualTo(LongStream.rangeClosed(5, 45).boxed().toList());
   }
 
@@ -304,8 +296,7 @@ class HistoryStoreTest {
     store.record(
         LongStream.rangeClosed(first, last).mapToObj(HistoryStoreTest::change).toList(),
         last,
-        Schema.standard(),
-        Format.NEWEST);
+        Schema.standard());
   }
 
   private static Change change(long usn) {

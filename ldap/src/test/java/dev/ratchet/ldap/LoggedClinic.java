@@ -68,11 +68,7 @@ final class LoggedClinic implements History, LogSource, AutoCloseable {
     int shown = (int) clinic.directory.appliedUsn();
     int recorded = (int) store.bookmark().usn();
     if (recorded < shown) {
-      store.record(
-          List.copyOf(journal).subList(recorded, shown),
-          shown,
-          clinic.directory.schema(),
-          clinic.replica.format());
+      store.record(List.copyOf(journal).subList(recorded, shown), shown, clinic.directory.schema());
     }
   }
 

@@ -20,13 +20,14 @@ public final class Format {
   /** The newest that 0.7.0 reads. */
   public static final int FIFTH = 5;
 
+  /** The newest that 0.8.0 reads. */
   public static final int SIXTH = 6;
 
   /**
    * Older data is still read, but nothing older is written, and a peer that cannot read this format
    * is refused. An older disk rises to it at its gate.
    */
-  public static final int OLDEST_SPOKEN = FIFTH;
+  public static final int OLDEST_SPOKEN = SIXTH;
 
   public static final int NEWEST = SIXTH;
 

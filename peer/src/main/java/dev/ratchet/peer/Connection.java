@@ -2,7 +2,6 @@ package dev.ratchet.peer;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.peer.trust.LinkTrust;
@@ -253,9 +252,7 @@ final class Connection extends LengthFieldBasedFrameDecoder {
               "refused a second server that calls itself "
                   + peer
                   + ": is it a clone that has kept its host name?");
-      if (caller.newestFormat() >= Format.SIXTH) {
-        send(endpoint.greeting(Greeting.Purpose.NAMESAKE).encode());
-      }
+      send(endpoint.greeting(Greeting.Purpose.NAMESAKE).encode());
       close();
       return;
     }

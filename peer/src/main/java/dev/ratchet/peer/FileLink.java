@@ -2,7 +2,6 @@ package dev.ratchet.peer;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.model.Format;
 import dev.ratchet.replication.link.WanWindow;
 import io.netty.buffer.ByteBuf;
 import java.io.EOFException;
@@ -89,7 +88,7 @@ public final class FileLink implements AutoCloseable {
    * For the receiver, which expects so many bytes from another site. No message may follow them.
    */
   public void addLanes(long bytes) throws IOException, InterruptedException {
-    long wanted = peerFormat() < Format.SIXTH ? 0 : Math.min(Lanes.MOST, bytes / Lanes.BYTES_EACH);
+    long wanted = Math.min(Lanes.MOST, bytes / Lanes.BYTES_EACH);
     for (int i = 0; i < wanted; i++) {
       laneDialler.accept(new ReceivingLane());
     }

@@ -27,9 +27,9 @@ record Greeting(String address, Purpose purpose, long nonce, int newestFormat, l
     SWEEP,
     JOURNAL,
     LAYERS,
-    /** Only in an answer, from format 6: the caller's address leads to another server. */
+    /** Only in an answer: the caller's address leads to another server. */
     NAMESAKE,
-    /** From format 6: one more connection for a {@link FileLink}. */
+    /** One more connection for a {@link FileLink}. */
     LANE;
 
     boolean carriesFiles() {

@@ -248,7 +248,7 @@ class PeerNetworkTest {
     ByteWriter greeting = new ByteWriter().varLong(1).text("ldap7:4389").unsignedByte(0).fixed64(7);
     assertThatThrownBy(() -> Greeting.read(new ByteReader(greeting.toArray())))
         .hasMessage(
-            "ldap7:4389 speaks format 1, and this server needs format 5 or later: upgrade ldap7:4389");
+            "ldap7:4389 speaks format 1, and this server needs format 6 or later: upgrade ldap7:4389");
     greeting.varLong(4).fixed64(8);
     assertThatThrownBy(() -> Greeting.read(new ByteReader(greeting.toArray())))
         .hasMessageStartingWith("ldap7:4389 speaks format 4,");

@@ -4,7 +4,6 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
@@ -42,7 +41,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +58,6 @@ public final class CheckedWrites {
   private final Writer writer;
   private final Auditor audit;
   private final InstantSource clock;
-  private final IntSupplier format;
 
   CheckedWrites(
       Directory directory,
@@ -69,9 +66,7 @@ public final class CheckedWrites {
       PasswordWrites passwordWrites,
       Writer writer,
       Auditor audit,
-      InstantSource clock,
-      IntSupplier format) {
-    this.format = format;
+      InstantSource clock) {
     this.directory = directory;
     this.configuration = configuration;
     this.callers = callers;
@@ -264,11 +259,6 @@ public final class CheckedWrites {
     WriteAccess access = guard(update, reading);
     SettingEntries.checkWriter(caller, update);
     ConfigurationCheck.check(update, directory);
-    if (format.getAsInt() < Format.SIXTH && ConfigurationCheck.needsSixthFormat(update)) {
-      throw Refusal.of(
-          ResultCode.UNWILLING_TO_PERFORM,
-          "a server of the last release would not obey this rule; add it once all are upgraded");
-    }
     ParsedWrite whole = access.prepared();
     boolean hashes = whole.mods().stream().anyMatch(PasswordWrites::isPassword);
     if (hashes) {

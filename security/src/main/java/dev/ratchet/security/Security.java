@@ -127,15 +127,7 @@ public final class Security implements AutoCloseable {
     binds = new Binds(configuration, authenticator, audit);
     var passwordWrites = new PasswordWrites(directory, configuration, pool, authenticator, clock);
     writes =
-        new CheckedWrites(
-            directory,
-            configuration,
-            callers,
-            passwordWrites,
-            writer,
-            audit,
-            clock,
-            replica::format);
+        new CheckedWrites(directory, configuration, callers, passwordWrites, writer, audit, clock);
     route =
         new Route(
             directory,

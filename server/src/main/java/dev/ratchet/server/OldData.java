@@ -14,7 +14,7 @@ final class OldData {
 
   /** {@code format} is the disk's. */
   static void requireUsable(int format, Directory directory, Journal journal) {
-    if (format >= Format.OLDEST_SPOKEN) {
+    if (format >= Format.FIFTH) {
       return;
     }
     OldTreeDeletes deletes = new OldTreeDeletes(directory.published());

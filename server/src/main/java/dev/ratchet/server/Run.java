@@ -300,7 +300,6 @@ final class Run implements Host {
         .directory()
         .ifPresent(it -> {
           it.published().knowsTime = made::knowsTime;
-          it.published().layers().folder().format = made::format;
         });
     server.opened(made);
     opened.directory().ifPresent(it -> server.warmUp().storeOpened(it.published().entries()));

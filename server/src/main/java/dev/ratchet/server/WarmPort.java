@@ -2,7 +2,6 @@ package dev.ratchet.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.platform.Chores;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.replication.Replica;
@@ -77,7 +76,7 @@ final class WarmPort {
   /** A mate that serves may itself be warming up, drained or full, so each is asked. */
   private boolean siteSparesIt() {
     ReplicaStatus status = server.ask(Optional.of(run), Replica::status).join();
-    List<String> mates = status.format() >= Format.SIXTH ? status.servingMates() : List.of();
+    List<String> mates = status.servingMates();
     List<CompletableFuture<Clients>> answers =
         mates.stream()
             .map(mate ->

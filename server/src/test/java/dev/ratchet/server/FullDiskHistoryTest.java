@@ -6,7 +6,6 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.history.HistoryStore;
 import dev.ratchet.history.Query;
 import dev.ratchet.model.Change;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
@@ -87,7 +86,7 @@ final class FullDiskHistoryTest {
     try (HistoryStore store = new HistoryStore(history)) {
       List<Change> changes =
           LongStream.rangeClosed(1, 500).mapToObj(FullDiskHistoryTest::change).toList();
-      store.record(changes, 0, Schema.standard(), Format.NEWEST);
+      store.record(changes, 0, Schema.standard());
       assertThat(store.page(ALL).events()).isNotEmpty();
     }
 

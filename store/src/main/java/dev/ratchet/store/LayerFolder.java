@@ -1,6 +1,5 @@
 package dev.ratchet.store;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.store.layer.LayerFile;
@@ -15,7 +14,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -23,9 +21,6 @@ import java.util.stream.Stream;
 public final class LayerFolder {
   static final String INCOMING = ".incoming" + LayerList.SUFFIX;
   private static final Pattern NAME = Pattern.compile("[0-9a-f]{32}");
-
-  /** The cluster's. Other servers fetch the files, so nothing newer may be in them. */
-  public volatile IntSupplier format = () -> Format.OLDEST_SPOKEN;
 
   private final BaseTables base;
 
@@ -52,17 +47,14 @@ public final class LayerFolder {
 
   /** Seals levels as a layer with all their keys. */
   Layer write(List<MergeSource> levels, LayerHead head, LayerList.Place place) {
-    return base.call(() ->
-        new Layer(this, new LayerMerge(levels, base).write(head, place, false, format.getAsInt())));
+    return base.call(() -> new Layer(this, new LayerMerge(levels, base).write(head, place, false)));
   }
 
   /** The same for a layer whose rows all get the USN and time of its place. */
   Layer writeUndated(List<MergeSource> levels) {
     return base.call(() ->
         new Layer(
-            this,
-            new LayerMerge(levels, base)
-                .write(LayerHead.EMPTY, LayerList.Place.NONE, true, format.getAsInt())));
+            this, new LayerMerge(levels, base).write(LayerHead.EMPTY, LayerList.Place.NONE, true)));
   }
 
   Layer merge(
@@ -76,7 +68,7 @@ public final class LayerFolder {
         new Layer(
             this,
             new LayerMerge(run, commonUsn, strip, base, rest)
-                .write(head, place, run.getFirst().isFolded(), format.getAsInt())));
+                .write(head, place, run.getFirst().isFolded())));
   }
 
   /** Where another server's layer waits to be mounted. It outlasts a restart. */

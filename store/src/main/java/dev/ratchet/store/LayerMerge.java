@@ -60,13 +60,11 @@ final class LayerMerge {
     this.base = base;
   }
 
-  LayerList.Item write(LayerHead head, LayerList.Place place, boolean folded, int format)
-      throws IOException {
+  LayerList.Item write(LayerHead head, LayerList.Place place, boolean folded) throws IOException {
     Path sharedFile = base.directory().resolve(name + LayerList.SUFFIX);
     Path datesFile = base.directory().resolve(name + ".dates" + LayerList.SUFFIX);
-    try (LayerWriter shared = new LayerWriter(sharedFile, format);
-        LayerWriter dates =
-            folded || areOfOneMount(place) ? null : new LayerWriter(datesFile, format)) {
+    try (LayerWriter shared = new LayerWriter(sharedFile);
+        LayerWriter dates = folded || areOfOneMount(place) ? null : new LayerWriter(datesFile)) {
       writeRows(shared, dates);
       Set<String> sections = new TreeSet<>(levels.getFirst().sections());
       levels.forEach(level -> sections.retainAll(level.sections()));

@@ -2,7 +2,6 @@ package dev.ratchet.store;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.LayerHead;
 import dev.ratchet.state.Arrival;
 import dev.ratchet.state.Row;
@@ -31,7 +30,7 @@ public final class LayerRewrite {
       Path from, Path to, UnaryOperator<byte[]> rows, Map<String, Boolean> sections)
       throws IOException {
     try (LayerFile in = LayerFile.open(from);
-        LayerWriter out = new LayerWriter(to, Format.OLDEST_SPOKEN)) {
+        LayerWriter out = new LayerWriter(to)) {
       for (RowCursor at = in.rows(0); at.next(); ) {
         out.row(at.id(), Arrival.without(Row.fragment(at.id(), rows.apply(at.row()))));
       }

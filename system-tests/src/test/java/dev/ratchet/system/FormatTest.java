@@ -36,12 +36,12 @@ class FormatTest {
         assertThat(ratchet("export", "--lab", lab, "--server", server).ok()).isEqualTo(expected);
         assertThat(Files.readString(lab.resolve(server + "/log"))).doesNotContain("copying");
       }
-      if (format < 5) {
+      if (format < 6) {
         String logs =
             Files.readString(lab.resolve("s0/log")) + Files.readString(lab.resolve("s1/log"));
         assertThat(logs)
             .as("an older disk is raised at its gate")
-            .contains("the cluster now uses format 5");
+            .contains("the cluster now uses format 6");
       }
       String url = Lab.open(lab).server("s1").ldapUrl();
       String zoe = "uid=zoe,ou=people," + Cluster.BASE;

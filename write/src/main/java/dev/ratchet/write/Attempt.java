@@ -4,7 +4,6 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Invariant;
 import dev.ratchet.model.Lift;
 import dev.ratchet.model.RequestStage;
@@ -269,13 +268,8 @@ final class Attempt implements Write {
       Condition condition = reads.stamping().condition();
       long leastOfAccount = job.guard().version(before, 0, 0);
       edits = YieldingEdits.ofKeptVersions(edits, before);
-      if (reads.stamping().yields() && version > seen) {
+      if (reads.stamping().condition().backdated() && version > seen) {
         edits = YieldingEdits.ofBackdated(edits, checked, condition, leastOfAccount);
-      } else if (needsOwner() && draft.format() < Format.SIXTH) {
-        boolean inConfiguration = !job.update().dn().isWithin(directory.base());
-        edits =
-            new LeastVersions(checked, condition, stamp, leastOfAccount, inConfiguration)
-                .placed(edits, job.update().mods());
       } else if (needsOwner()) {
         ConditionalEdits placement = new ConditionalEdits(checked, condition, stamp, date, draft);
         edits = placement.placed(edits, job.update().mods(), leastOfAccount);
@@ -297,8 +291,7 @@ final class Attempt implements Write {
       }
     }
     preRead = job.options().preRead() ? before : null;
-    byte[] payload =
-        encode(ops, stamp.timeMillis() - date, writer.noteDate(stamp.timeMillis(), draft.format()));
+    byte[] payload = encode(ops, stamp.timeMillis() - date, writer.noteDate(stamp.timeMillis()));
     Invariant.check(Payload.format(payload) <= draft.format(), "every server can read a change");
     job.guard().confirm();
     if (number != Draft.NO_ID) {

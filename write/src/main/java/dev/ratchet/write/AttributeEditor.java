@@ -1,7 +1,6 @@
 package dev.ratchet.write;
 
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;
@@ -73,7 +72,7 @@ final class AttributeEditor {
         || swapsOnlyValue(stamping)) {
       edits.add(new Edit.Replace(attr.name(), after));
     } else {
-      additions(renamedTo == null ? Set.of() : onlyForName(entry, renamedTo), stamping, edits);
+      additions(renamedTo == null ? Set.of() : onlyForName(entry, renamedTo), edits);
       removals(entry, elsewhere, edits);
     }
     return edits;
@@ -117,14 +116,14 @@ final class AttributeEditor {
   }
 
   /** A value that was there already is stamped again, so that it beats an earlier delete. */
-  private void additions(Set<ByteBuffer> onlyForName, Stamping stamping, List<Edit> edits) {
+  private void additions(Set<ByteBuffer> onlyForName, List<Edit> edits) {
     Set<ByteBuffer> wanted = normal(added);
     for (byte[] value : wanted.isEmpty() ? List.<byte[]>of() : after) {
       ByteBuffer normal = normal(value);
       if (wanted.remove(normal)) {
         edits.add(
             onlyForName.contains(normal)
-                ? new Edit.NamingValue(attr.name(), value, stamping.format() >= Format.SIXTH)
+                ? new Edit.NamingValue(attr.name(), value, true)
                 : new Edit.Value(attr.name(), value, true));
       }
     }

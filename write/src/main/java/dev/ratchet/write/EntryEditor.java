@@ -233,7 +233,8 @@ final class EntryEditor {
     Map<ReadKey, Stamp> memberStamps = new HashMap<>(0);
     for (MemberEditor editor : members.values()) {
       version = Math.max(version, editor.finish(edits, reads.idleEdits()));
-      if (reads.stamping().condition().reads(editor.attr().type()) || reads.stamping().yields()) {
+      if (reads.stamping().condition().reads(editor.attr().type())
+          || reads.stamping().condition().backdated()) {
         editor.noteStamps(memberStamps);
       }
     }

@@ -119,8 +119,7 @@ final class MemberEditor {
   /** A text may later name an entry whose end has come, and must then outlast that end. */
   private Edit begun(Edit edit) {
     return edit instanceof Edit.MemberName text
-        ? text.since(
-            text.present() && text.kind().namesEntries() && stored.mergesBeginnings() ? now : 0)
+        ? text.since(text.present() && text.kind().namesEntries() ? now : 0)
         : edit;
   }
 
@@ -142,8 +141,7 @@ final class MemberEditor {
                 && recent.value().edit() instanceof Edit.Member add
             ? MemberLink.of(EntryId.NONE, add, recent.stamp()).began()
             : stored.began(value);
-    return new Edit.Member(
-        link.kind(), link.target(), true, null, began, stored.mergesBeginnings(), null);
+    return new Edit.Member(link.kind(), link.target(), true, null, began, true, null);
   }
 
   /** A replace edits only the members that differ, but has had its say on these too. */

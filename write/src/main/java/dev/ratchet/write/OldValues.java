@@ -4,7 +4,6 @@ import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.UrlRemovals;
-import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.AttributeState;
@@ -42,7 +41,7 @@ final class OldValues {
 
   /** For a modify. A value that it only writes again is its author's word on that value too. */
   List<Prior> withUnchanged(Entry before, List<Edit> edits) {
-    return of(before, edits, reads.stamping().format() >= Format.SIXTH);
+    return of(before, edits, true);
   }
 
   private List<Prior> of(Entry before, List<Edit> edits, boolean withUnchanged) {

@@ -41,7 +41,7 @@ final class Repairs {
 
   private volatile long lastOldUsn;
   private long searchedUsn;
-  private int searchedFormat;
+  private boolean searched;
   private boolean marked;
 
   Repairs(Writer writer, Directory directory, ReplicaHandle replica) {
@@ -64,7 +64,7 @@ final class Repairs {
   /** For one thread at a time. What it cannot do now is left for the next call. */
   void advance() throws InterruptedException, ExecutionException {
     marked = marked || replica.raiseMark(MARK, 0).get() >= repairs.size();
-    boolean due = searchedUsn < lastOldUsn || (!marked && searchedFormat < replica.format());
+    boolean due = searchedUsn < lastOldUsn || (!marked && !searched);
     if (due && !search()) {
       return;
     }
@@ -73,15 +73,13 @@ final class Repairs {
         left.remove(id);
       }
     }
-    // A server of 0.7.0 does not look at what it undeletes.
-    if (!marked && left.isEmpty() && searchedFormat >= Format.SIXTH) {
+    if (!marked && left.isEmpty()) {
       var _ = replica.raiseMark(MARK, repairs.size());
     }
   }
 
   private boolean search() {
     long usn = directory.appliedUsn();
-    int format = replica.format();
     for (Repair repair : repairs) {
       if (!(repair.suspects() instanceof long[] ids)) {
         return false;
@@ -89,7 +87,7 @@ final class Repairs {
       LongStream.of(ids).forEach(left::add);
     }
     searchedUsn = usn;
-    searchedFormat = format;
+    searched = true;
     return true;
   }
 

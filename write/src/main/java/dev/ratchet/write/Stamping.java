@@ -1,6 +1,5 @@
 package dev.ratchet.write;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
@@ -10,12 +9,10 @@ import java.util.function.Supplier;
 /**
  * How one write is to be stamped.
  *
- * @param format the cluster's, which never falls
  * @param secret the attributes whose values must never merge, such as two passwords
  * @param run gives the one that will stamp it
  */
 record Stamping(
-    int format,
     Predicate<AttributeType> secret,
     Forgetting forgetting,
     Supplier<RunId> run,
@@ -27,12 +24,7 @@ record Stamping(
    * Sign-ins go by the versions of an account's state, so those must rise.
    */
   boolean isPlaced(AttributeType type) {
-    return format >= Format.SIXTH && condition.reads(type) && !condition.isOfAccount(type);
-  }
-
-  /** Whether it is backdated, in a cluster that has steps. */
-  boolean yields() {
-    return format >= Format.SIXTH && condition.backdated();
+    return condition.reads(type) && !condition.isOfAccount(type);
   }
 
   /**

@@ -14,7 +14,6 @@ import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.directory.index.IdSet;
 import dev.ratchet.directory.published.MemberList;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
@@ -263,10 +262,6 @@ final class StoredMembers {
     return kind.namesEntries()
         ? Math.max(own, MemberTexts.vacated(directory.published(), name.key()))
         : own;
-  }
-
-  boolean mergesBeginnings() {
-    return reads.stamping().format() >= Format.SIXTH;
   }
 
   /** The highest stamp that an edit of the value must beat. */

@@ -6,7 +6,6 @@ import dev.ratchet.directory.dynamic.DynamicGroups;
 import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.Change;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.RequestStage;
 import dev.ratchet.model.RunId;
@@ -261,7 +260,7 @@ public final class Writer implements AutoCloseable {
         directory,
         dynamicGroups,
         hints,
-        new Stamping(replica.format(), secret, forgetting, origin, condition),
+        new Stamping(secret, forgetting, origin, condition),
         options.requester());
   }
 
@@ -292,9 +291,9 @@ public final class Writer implements AutoCloseable {
   /**
    * Returns the {@link Provenance#leadMillis} of a write of that date. For the replica's thread.
    */
-  long noteDate(long millis, int format) {
+  long noteDate(long millis) {
     latestDate = Math.max(latestDate, millis);
-    return format >= Format.SIXTH ? latestDate - millis : 0;
+    return latestDate - millis;
   }
 
   void stamped(long usn) {

@@ -13,7 +13,6 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.PasswordDate;
 import dev.ratchet.model.Change;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Lift;
 import dev.ratchet.write.fixture.WritableStore;
 import dev.ratchet.write.request.WriteOptions;
@@ -23,7 +22,6 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -326,67 +324,6 @@ class ConditionalEditsTest {
 
     merge();
     assertThat(here.values(NURSES, attribute)).contains(CAT);
-  }
-
-  /** The same must hold while a server may be left that knows no steps. */
-  @Nested
-  class DuringTheUpgrade {
-    private final ConditionalEditsTest same = ConditionalEditsTest.this;
-
-    @BeforeEach
-    void keepTheFormat() {
-      here.core.format = Format.FIFTH;
-      there.core.format = Format.FIFTH;
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"description", "manager", "userPassword"})
-    void aReplace(String attribute) throws Exception {
-      same.aReplace(attribute);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"description", "member", "memberUid", "sshPublicKey", "seeAlso"})
-    void anEditOfOneValue(String attribute) throws Exception {
-      same.anEditOfOneValue(attribute);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"description", "member", "sshPublicKey", "seeAlso"})
-    void aRemovalOfOneValue(String attribute) throws Exception {
-      same.aRemovalOfOneValue(attribute);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"manager", "userPassword"})
-    void aBackdatedWriteStillLoses(String attribute) throws Exception {
-      same.aBackdatedWriteStillLoses(attribute);
-    }
-
-    @Test
-    void aPasswordGetsTheLeastVersionAndItsTrueDate() throws Exception {
-      plain(here, "replace", "userPassword", "old");
-      long version = here.entry(NURSES).version("userPassword");
-      conditional("replace", "userPassword", "new");
-
-      assertThat(here.entry(NURSES).version("userPassword")).isEqualTo(version + 2);
-      assertThat(PasswordDate.millisOf(here.entry(NURSES))).isEqualTo(here.core.now);
-    }
-
-    @Test
-    void aTokensSecretKeepsTheClocksVersion() throws Exception {
-      plain(here, "replace", "oathSecret", "old");
-      conditional("replace", "oathSecret", "new");
-
-      assertThat(here.entry(NURSES).version("oathSecret")).isEqualTo(here.core.now);
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-        strings = {"description", "seeAlso", "member", "memberUid", "sshPublicKey", "memberURL"})
-    void onOneServerItLeavesWhatAPlainWriteWould(String attribute) throws LDAPException {
-      same.onOneServerItLeavesWhatAPlainWriteWould(attribute);
-    }
   }
 
   private boolean isPassed(Change plain) {

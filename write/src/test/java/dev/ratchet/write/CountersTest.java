@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
-import dev.ratchet.model.Format;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.Op;
 import dev.ratchet.state.change.Payload;
@@ -61,15 +60,6 @@ class CountersTest {
     step(here, successor, 5);
     step(here, successor, 6);
     assertMerged("9");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"swap", "increment", "assert"})
-  void beforeTheClusterHasStepsAnUnseenPlainWriteStillComesAfterwards(String kind)
-      throws Exception {
-    here.core.format = Format.FIFTH;
-    there.core.format = Format.FIFTH;
-    aPlainWriteThatTheOwnerHadNotSeenComesAfterwards(kind);
   }
 
   @Test

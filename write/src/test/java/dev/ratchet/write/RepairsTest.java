@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.migrate.Migrations;
 import dev.ratchet.directory.migrate.Repair;
-import dev.ratchet.model.Format;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.Op;
 import dev.ratchet.store.RowWatch;
@@ -74,17 +73,6 @@ class RepairsTest {
     ofNewRun().advance();
     server.core.witnessed = true;
     ofNewRun().advance();
-    assertRepaired();
-  }
-
-  @Test
-  void norWhileAServerOfTheLastReleaseMayBeLeft() throws Exception {
-    server.core.format = Format.FIFTH;
-    Repairs repairs = ofNewRun();
-    repairs.advance();
-    receiveOldChange();
-    server.core.format = Format.NEWEST;
-    repairs.advance();
     assertRepaired();
   }
 

@@ -12,7 +12,6 @@ import dev.ratchet.archive.wire.Heads;
 import dev.ratchet.archive.wire.News;
 import dev.ratchet.archive.wire.Source;
 import dev.ratchet.archive.wire.Standing;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
@@ -52,9 +51,6 @@ public final class ArchiveSupply {
     this.replicas = replicas;
     run = server.servingParts().orElseThrow(HttpRefusal::notServing);
     handle = server.handle().orElseThrow(HttpRefusal::notServing);
-    if (handle.format() < Format.SIXTH) {
-      throw new HttpRefusal(503, "an archive needs every server to be upgraded first");
-    }
   }
 
   public Envelope standing(AdminRequest request) {

@@ -166,8 +166,7 @@ public final class Digests {
   }
 
   private LongStream hashes(Directory directory, Ids request, QueryStringDecoder target) {
-    // 0.7.0 names no sample.
-    KeySample keys = target.parameters().containsKey("keys") ? keys(target) : KeySample.ALL;
+    KeySample keys = keys(target);
     return LongStream.of(request.ids()).map(id -> hash(directory, id, keys));
   }
 

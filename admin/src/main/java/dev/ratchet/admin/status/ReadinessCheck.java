@@ -3,7 +3,6 @@ package dev.ratchet.admin.status;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.ldap.message.RequestKind;
-import dev.ratchet.model.Format;
 import dev.ratchet.platform.Periodic;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.port.ReplicaStatus;
@@ -102,8 +101,7 @@ public final class ReadinessCheck {
     boolean slow = server.ask(replica -> replica.lags(needed)).join();
     boolean full = server.ldap().isFull();
     slowSamples = slow ? Math.min(slowSamples, SAMPLES_OF_A_SLOW_SPELL) + 1 : 0;
-    List<String> mates =
-        (slow || full) && status.format() >= Format.SIXTH ? status.servingMates() : List.of();
+    List<String> mates = slow || full ? status.servingMates() : List.of();
     long others = relief.count(mates);
     if (slow && 2 * others > mates.size()) {
       return slowSamples > SAMPLES_OF_A_SLOW_SPELL ? STAYS_SLOW : SLOW;

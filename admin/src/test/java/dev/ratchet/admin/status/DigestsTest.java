@@ -57,10 +57,10 @@ class DigestsTest {
   }
 
   @Test
-  void anEntrysHashIsThatOfItsRowWhetherOrNotASampleIsNamed() {
+  void anEntrysHashIsThatOfItsRowWhicheverSampleIsNamed() {
     LongBuffer row = ByteBuffer.wrap(rows(digests, END)).asLongBuffer();
     byte[] body = Json.write(new Ids(new long[] {row.get(0)}));
-    for (String uri : List.of("/api/hashes", "/api/hashes?keys=7")) {
+    for (String uri : List.of("/api/hashes?keys=-1", "/api/hashes?keys=7")) {
       byte[] hash = digests.answer(server.directory, uri, body).orElseThrow();
       assertThat(ByteBuffer.wrap(hash).getLong()).isEqualTo(row.get(1));
     }

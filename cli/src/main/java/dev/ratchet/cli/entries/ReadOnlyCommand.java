@@ -9,11 +9,9 @@ import dev.ratchet.admin.api.Messages.EntryView;
 import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ReadOnlyReport.Enrolled;
 import dev.ratchet.admin.api.ReadOnlyReport.Listing;
-import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.ReadOnlySurvey;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.directory.tree.Place;
-import dev.ratchet.model.Format;
 import dev.ratchet.platform.Cleanup;
 import dev.ratchet.platform.PrivateFiles;
 import dev.ratchet.platform.Wording;
@@ -176,10 +174,6 @@ public final class ReadOnlyCommand {
     } else if (gone) {
       endRemovals(named, session);
       return 0;
-    }
-    if (!gone && session.get("status", ServerReport.class).formats().newest() < Format.SIXTH) {
-      throw new IOException(
-          "an older release would not wait for it; name an upgraded server with --server");
     }
     for (String enrolment : named.entries(session, named::means)) {
       session.save(new LDIFDeleteChangeRecord(named.dnOf(enrolment)));

@@ -22,7 +22,6 @@ import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
-import dev.ratchet.model.Format;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
@@ -85,7 +84,6 @@ public final class LogSearch {
     return base.isRoot()
         ? run.serverEntries.changeLog != null
             && scope == Scope.BASE
-            && run.replica.format() >= Format.SIXTH
             && (selection.singlesOut("firstChangeNumber")
                 || selection.singlesOut("lastChangeNumber"))
             && writer.access().followsChanges()
@@ -152,9 +150,6 @@ public final class LogSearch {
     if (!access.followsChanges()) {
       throw new LDAPException(
           ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "the change log needs the role reader");
-    } else if (run.replica.format() < Format.SIXTH) {
-      throw new LDAPException(
-          ResultCode.UNWILLING_TO_PERFORM, "the change log begins once all servers are upgraded");
     }
     for (RequestControl control :
         List.of(

@@ -11,7 +11,6 @@ import dev.ratchet.ldap.serving.ServingRun;
 import dev.ratchet.ldap.wire.BerReader;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
@@ -76,7 +75,7 @@ final class ReadEntries {
         (entry != null && entry.row().isGroup() ? NumberCheck.OWN_ATTRIBUTES : List.of(NUMBER))
             .stream().filter(name -> valueIn(after, name) != null).toList();
     Map<String, byte[]> unknown = names.stream().collect(toMap(name -> name, ReadEntries::unknown));
-    if (entry == null || names.isEmpty() || run.replica.format() < Format.SIXTH) {
+    if (entry == null || names.isEmpty()) {
       return completedFuture(unknown);
     }
     Map<String, byte[]> own =

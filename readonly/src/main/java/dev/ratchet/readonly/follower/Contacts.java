@@ -1,6 +1,7 @@
 package dev.ratchet.readonly.follower;
 
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Format;
 import dev.ratchet.peer.BlockedPeers;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Dialer;
@@ -62,7 +63,6 @@ final class Contacts implements AutoCloseable {
           link,
           address,
           welcome.site(),
-          welcome.format(),
           Messages.Comparison.read(link.call(Call.COMPARE, held, PATIENCE)));
     } catch (IOException | RuntimeException e) {
       link.close();
@@ -72,6 +72,9 @@ final class Contacts implements AutoCloseable {
 
   private Messages.Welcome greet(Link link) throws IOException {
     var welcome = Messages.Welcome.read(link.call(Call.HELLO, hello.encode(), PATIENCE));
+    if (welcome.clusterFormat() < Format.OLDEST_SPOKEN) {
+      throw new IOException("its cluster has not been upgraded to 0.8.0 or later");
+    }
     home.require(welcome);
     return welcome;
   }
@@ -87,11 +90,6 @@ final class Contacts implements AutoCloseable {
       var _ = greet(source.link());
     }
     return due;
-  }
-
-  /** As of the last greeting. */
-  int clusterFormat() {
-    return home.lastWelcome().clusterFormat();
   }
 
   void confirmErasure(String address) {

@@ -166,9 +166,7 @@ final class FollowerRun implements Following.Host {
               contacts,
               uplink,
               puller,
-              offer ->
-                  new SeedFetch(
-                      data, offer, contacts.clusterFormat(), server.setup().stagingRoom()));
+              offer -> new SeedFetch(data, offer, server.setup().stagingRoom()));
       following = work;
       thread = StartStep.start("follow", () -> runToEnd(work));
       watch(puller);

@@ -1,7 +1,6 @@
 package dev.ratchet.readonly.follower;
 
 import dev.ratchet.model.ByteReader;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.MalformedException;
 import dev.ratchet.model.RunId;
 import dev.ratchet.platform.Failures;
@@ -235,10 +234,7 @@ final class Following {
           }
           homeAnswers = askHome(source.site());
         }
-        if ((first || greeted)
-            && !run.isEnding()
-            && !from.copy.mark.ofSixthFormat
-            && contacts.clusterFormat() >= Format.SIXTH) {
+        if ((first || greeted) && !run.isEnding() && !from.copy.mark.ofSixthFormat) {
           renewCopy(source, pull);
         }
       }

@@ -3,7 +3,6 @@ package dev.ratchet.readonly.follower;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.apply.LayerExchange;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.LayerHead;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.readonly.link.Call;
@@ -124,7 +123,7 @@ final class Puller {
       room.require(0);
       long askedNanos = System.nanoTime();
       GuessExchange.Page own =
-          !copy.mark.ofSixthFormat || source.format() < Format.SIXTH
+          !copy.mark.ofSixthFormat
               ? new GuessExchange.Page(new byte[0], 0)
               : guesses.after(guessesSent, _ -> true);
       Messages.News news = poll(after -> pollAfter.apply(after).with(own.bytes()));

@@ -3,7 +3,6 @@ package dev.ratchet.readonly.follower;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.disk.ReadOnlyDirectory;
 import dev.ratchet.model.ByteReader;
-import dev.ratchet.model.Format;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Link;
@@ -46,11 +45,11 @@ final class SeedFetch implements AutoCloseable {
   private long tableBytes;
   private boolean installed;
 
-  SeedFetch(ReadOnlyDirectory data, Messages.SeedOffer offer, int clusterFormat, StagingRoom room) {
+  SeedFetch(ReadOnlyDirectory data, Messages.SeedOffer offer, StagingRoom room) {
     this.offer = offer;
     this.room = room;
     mark = new Bookmark(offer.seed(), offer.heads());
-    mark.ofSixthFormat = clusterFormat >= Format.SIXTH;
+    mark.ofSixthFormat = true;
     try {
       folder = data.stage();
       base =

@@ -117,7 +117,7 @@ public final class Messages {
   /**
    * Asks for the changes after a USN, and tells the follower's state and settings for the status.
    *
-   * @param guesses a page of its counts of wrong passwords. It needs format 6
+   * @param guesses a page of its counts of wrong passwords
    */
   public record Poll(
       long afterUsn,
@@ -175,7 +175,7 @@ public final class Messages {
    * @param nanos the source's monotonic clock
    * @param purgeHorizon the source's, for a copy that has these changes, or 0
    * @param timeIsGuessed the source lacks the cluster's time
-   * @param guesses a page of its counts of wrong passwords. It needs format 6
+   * @param guesses a page of its counts of wrong passwords
    */
   public record News(
       SessionToken end,

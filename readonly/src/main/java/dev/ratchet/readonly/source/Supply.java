@@ -1,7 +1,6 @@
 package dev.ratchet.readonly.source;
 
 import dev.ratchet.model.Change;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.readonly.link.HeldPassword;
 import dev.ratchet.readonly.link.Messages;
@@ -120,10 +119,6 @@ final class Supply {
   /** A follower has a say only on the accounts whose passwords it holds. */
   private byte[] trade(byte[] theirs) {
     GuessExchange guesses = run.security().readOnlyAccounts().guesses();
-    if (run.handle().format() < Format.SIXTH) {
-      guessesSent = guesses.lastChange();
-      return new byte[0];
-    }
     guesses.take(theirs, passwords::holds);
     GuessExchange.Page page = guesses.after(guessesSent, passwords::holds);
     guessesSent = page.lastChange();

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ratchet.disk.Folder;
 import dev.ratchet.disk.ReadOnlyDirectory;
 import dev.ratchet.model.ByteReader;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.readonly.link.Call;
@@ -59,7 +58,7 @@ final class PullerTest {
         LinkedEnds ends = new LinkedEnds(this::answer)) {
       Messages.Comparison level = new Messages.Comparison(START, List.of(), 0);
       Puller puller = puller(copy, data, security);
-      Contact source = new Contact(ends.toSource, "", "", Format.NEWEST, level);
+      Contact source = new Contact(ends.toSource, "", "", level);
       Puller.Pull pull = puller.new Pull(source, 0);
       long asked = clusterMillis();
       pull.next(PullerTest::poll);

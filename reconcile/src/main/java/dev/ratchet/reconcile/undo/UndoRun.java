@@ -6,7 +6,6 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.history.History;
-import dev.ratchet.model.Format;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.schema.AttributeType;
@@ -96,9 +95,9 @@ record UndoRun(
     throw new UnreadableException(UNKNOWN_CHANGE);
   }
 
-  /** Records that the span's changes are void. Servers of format 5 would keep no event of it. */
+  /** Records that the span's changes are void. */
   void mark() throws LDAPException {
-    if (!dryRun && scope.changesMarks() && writes.security().route().format() >= Format.SIXTH) {
+    if (!dryRun && scope.changesMarks()) {
       Dn config = Objects.requireNonNull(directory.get(EntryId.CONFIG)).dn();
       save(new ParsedWrite.Modify(config, List.of()), WriteOptions.NONE);
     }

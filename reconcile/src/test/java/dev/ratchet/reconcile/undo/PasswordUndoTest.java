@@ -191,11 +191,17 @@ class PasswordUndoTest extends UndoFixture {
     east.core.format = Format.FOURTH;
     as(job, modify(ANN, "add: userPassword|userPassword: stolen-one"));
     as(admin, modify(ANN, edit));
+    upgrade();
     assertThat(undo())
         .anyMatch(line -> line.startsWith("PROBLEM " + ANN))
         .contains("UNDONE " + ANN + ": voided userPassword");
     assertThat(east.values(ANN, "userPassword")).isEmpty();
     assertThat(undo()).allMatch(line -> line.startsWith("LEFT"));
+  }
+
+  private void upgrade() {
+    history.catchUp();
+    east.core.format = Format.NEWEST;
   }
 
   private void writeWithinOneSecond() {
@@ -212,6 +218,7 @@ class PasswordUndoTest extends UndoFixture {
         admin,
         modify(
             ANN, "replace: userPassword|userPassword: first-secret|userPassword: second-secret"));
+    upgrade();
     assertThat(undo())
         .anyMatch(line -> line.startsWith("PROBLEM " + ANN))
         .contains("UNDONE " + ANN + ": voided userPassword");
@@ -226,6 +233,7 @@ class PasswordUndoTest extends UndoFixture {
     writeWithinOneSecond();
     as(job, modify(ANN, "add: userPassword|userPassword: stolen-one"));
     as(admin, modify(ANN, "delete: userPassword|userPassword: pw"));
+    upgrade();
     assertThat(undo()).anyMatch(line -> line.contains("voided userPassword"));
     assertThat(signsIn(ANN, "stolen-one")).isFalse();
   }

@@ -13,6 +13,7 @@ import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
+import dev.ratchet.history.OlderEvents;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.reconcile.api.Undoing;
@@ -80,7 +81,8 @@ abstract class UndoFixture extends TwoStores {
                   .map(UndoFixture.this::afterLoss)
                   .toList();
           if (records && !fresh.isEmpty()) {
-            store.record(fresh, journal.size(), east.directory.schema(), east.core.format());
+            OlderEvents.record(
+                store, fresh, journal.size(), east.directory.schema(), east.core.format);
           }
         }
 

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.catchup;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Vector;
 import dev.ratchet.replication.link.Lag;
@@ -101,9 +100,8 @@ final class TopUp {
     return loan.source() != null || (isAllowed() && site.announces(this::hasLater));
   }
 
-  /** A mate of an earlier release would mount less than the others. */
   private boolean isAllowed() {
-    return failures < TRIES && log.ledger().format() >= Format.SIXTH;
+    return failures < TRIES;
   }
 
   private boolean hasLater(Peer mate) {

@@ -458,7 +458,7 @@ public final class Gate {
     if (!silent.isEmpty() && GateRule.mayHaveOlderServers(log.ledger())) {
       return "Waiting for "
           + String.join(", ", silent)
-          + ". This disk is from before 0.7.0, so the whole cluster is upgraded at once. Upgrade and start them, or remove any that will never return.";
+          + ". This disk is from before 0.8.0, so the whole cluster is upgraded at once. Upgrade and start them, or remove any that will never return.";
     }
     if (!silent.isEmpty()) {
       return "Waiting for "

@@ -90,7 +90,7 @@ final class GateRule {
   }
 
   /**
-   * A server older than 0.7.0 could not read the format that an old disk rises to. None can link
+   * A server older than 0.8.0 could not read the format that an old disk rises to. None can link
    * here, so an answer shows that a server is upgraded.
    */
   void requireUpgradedCluster() {

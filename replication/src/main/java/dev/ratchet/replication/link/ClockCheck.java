@@ -1,6 +1,5 @@
 package dev.ratchet.replication.link;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.ClusterClock;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
@@ -54,8 +53,7 @@ final class ClockCheck {
   }
 
   void received(Peer peer, TimeAsk ask) {
-    if (clock.held(clock.steadyMillis()) instanceof ClusterClock.Held held
-        && (held.serial() > 0 || peer.format() >= Format.SIXTH)) {
+    if (clock.held(clock.steadyMillis()) instanceof ClusterClock.Held held) {
       peer.send(
           new ClusterTime(ask.askedAt(), held.serial(), held.leastMillis(), held.mostMillis()));
     }

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.link;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.MemberLists;
@@ -43,7 +42,6 @@ public final class Fitness {
   }
 
   private final LocalRun self;
-  private final Ledger ledger;
   private final Peers peers;
   private final Echoes echoes;
   private final TurnPace turns;
@@ -57,7 +55,6 @@ public final class Fitness {
 
   Fitness(LocalRun self, Ledger ledger, Peers peers) {
     this.self = self;
-    this.ledger = ledger;
     this.peers = peers;
     MemberLists lists = ledger.siteLists().of(self.settings().site());
     echoes = new Echoes(self, peers, lists);
@@ -84,9 +81,7 @@ public final class Fitness {
   /** Called on every turn. */
   void advance() {
     boolean needed = peers.isBusy() || self.now() < neededUntil || fetch != Fetch.NONE;
-    if (ledger.format() >= Format.SIXTH) {
-      echoes.advance(needed || turns.lags());
-    }
+    echoes.advance(needed || turns.lags());
     turns.advance(needed);
     become(findCause());
     tell();

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.owner;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Lift;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.model.WriteNotice;
@@ -65,7 +64,7 @@ final class Announcer {
 
   /** They are in the next record. Null if there is nothing to announce. */
   @Nullable Announcement open(List<WriteNotice> notices) {
-    if (notices.isEmpty() || log.ledger().format() < Format.SIXTH) {
+    if (notices.isEmpty()) {
       return null;
     }
     Announcement opened = new Announcement(notices);

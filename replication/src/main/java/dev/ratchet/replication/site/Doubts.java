@@ -2,7 +2,6 @@ package dev.ratchet.replication.site;
 
 import dev.ratchet.model.Cell;
 import dev.ratchet.model.Change;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Lift;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
@@ -196,7 +195,7 @@ public final class Doubts {
   private void prove(long commonUsn) {
     // Safety rule: doubted-under-notice.
     boolean anyWrite = log.ledger().lastWriteUsn() > provenUsn;
-    if (!anyWrite || log.ledger().format() < Format.SIXTH || leases.isCurrent()) {
+    if (!anyWrite || leases.isCurrent()) {
       provenUsn = Math.max(provenUsn, commonUsn);
     } else if (commonUsn > provenUsn && !asking && isWorthAsking(commonUsn)) {
       asking = true;

@@ -105,12 +105,8 @@ final class Gathering {
     return lost;
   }
 
-  /**
-   * Takes the first members among those that hear the most of the site, and tells everyone.
-   *
-   * @param panels whether every server of the cluster knows what a panel is
-   */
-  void choose(boolean panels, Predicate<Mate> isLate) {
+  /** Takes the first members among those that hear the most of the site, and tells everyone. */
+  void choose(Predicate<Mate> isLate) {
     long now = peers.clock().awake();
     silentAt
         .entrySet()
@@ -120,7 +116,7 @@ final class Gathering {
                 || now - peer.quietMillis() > silent.getValue());
     boolean small = mates.addresses().size() < Tempo.SMALL_SITE;
     List<Mate> ranked = rank(small);
-    panel = panels && lists.members().size() > Panel.SIZE ? panelOf(ranked, isLate) : Panel.NONE;
+    panel = lists.members().size() > Panel.SIZE ? panelOf(ranked, isLate) : Panel.NONE;
     List<Mate> best = small ? forSmallSite(ranked) : forLargeSite(ranked);
     followedSince.keySet().retainAll(best);
     best.forEach(mate -> followedSince.putIfAbsent(mate, now));

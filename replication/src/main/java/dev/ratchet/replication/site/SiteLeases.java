@@ -1,8 +1,6 @@
 package dev.ratchet.replication.site;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
-import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
@@ -36,7 +34,6 @@ final class SiteLeases {
   final HeldAnswers answers;
   final Lateness lateness;
   private final LocalRun self;
-  private final Ledger ledger;
   private final Applier applier;
   private final AwakeClock clock;
   private final StorePace storePace;
@@ -54,7 +51,6 @@ final class SiteLeases {
   SiteLeases(LocalRun self, Log log, Applier applier, Peers peers, Tempo tempo) {
     this.self = self;
     this.applier = applier;
-    ledger = log.ledger();
     clock = peers.clock();
     storePace = peers.storePace();
     lists = log.ledger().siteLists().of(self.settings().site());
@@ -145,7 +141,7 @@ final class SiteLeases {
       mates.tellLists();
       if (gathering.lostGatherer() || mayChoose) {
         mayChoose = false;
-        gathering.choose(ledger.format() >= Format.SIXTH, grantor::isBarred);
+        gathering.choose(grantor::isBarred);
       }
       boolean queued = isQueued(waitsForWan);
       grantor.grant(gathering.panel(), queued);

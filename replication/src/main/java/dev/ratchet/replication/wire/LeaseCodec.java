@@ -2,7 +2,6 @@ package dev.ratchet.replication.wire;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.replication.record.Position;
@@ -23,16 +22,14 @@ import java.util.List;
 final class LeaseCodec {
   private LeaseCodec() {}
 
-  static void write(LeaseMessage message, int format, ByteWriter out) {
+  static void write(LeaseMessage message, ByteWriter out) {
     switch (message) {
       case KnownList m ->
           m.proposal().write(out.unsignedByte(120).texts(m.members()).flag(m.settled()));
       case LeaseAsk m -> {
         out.unsignedByte(121).flag(m.urgent());
-        if (format >= Format.SIXTH) {
-          out.list(m.panel(), RunId::write).varLong(m.shortMillis());
-          out.flag(m.waitsForWan()).flag(m.queued());
-        }
+        out.list(m.panel(), RunId::write).varLong(m.shortMillis());
+        out.flag(m.waitsForWan()).flag(m.queued());
       }
       case Grant m -> {
         out.unsignedByte(122).flag(m.base() != null);
@@ -47,7 +44,7 @@ final class LeaseCodec {
         out.unsignedByte(124).varLong(m.term()).list(m.heads(), Position::write);
         out.flag(m.vouching() != null);
         if (m.vouching() instanceof Vouching it) {
-          write(it, format, out);
+          write(it, out);
         }
       }
       case Wanted m -> out.unsignedByte(125).list(m.origins(), RunId::write);
@@ -57,35 +54,25 @@ final class LeaseCodec {
     }
   }
 
-  private static void write(Vouching vouching, int format, ByteWriter out) {
+  private static void write(Vouching vouching, ByteWriter out) {
     out.list(vouching.holders(), RunId::write);
-    boolean whole = format >= Format.SIXTH;
-    if (whole) {
-      out.list(vouching.panels(), (panel, to) -> to.list(panel, RunId::write));
-    }
-    // Safety rule: panel-stands-in. A gatherer that knows of no panels would wait for none.
-    out.flag(vouching.vouches() && (whole || vouching.panels().isEmpty())).flag(vouching.queued());
+    out.list(vouching.panels(), (panel, to) -> to.list(panel, RunId::write));
+    out.flag(vouching.vouches()).flag(vouching.queued());
   }
 
-  private static Vouching readVouching(ByteReader in, int format) {
+  private static Vouching readVouching(ByteReader in) {
     return new Vouching(
-        in.list(RunId::read),
-        format >= Format.SIXTH ? in.list(panel -> panel.list(RunId::read)) : List.of(),
-        in.flag(),
-        in.flag());
+        in.list(RunId::read), in.list(panel -> panel.list(RunId::read)), in.flag(), in.flag());
   }
 
-  static LeaseMessage read(int kind, ByteReader in, int format) {
+  static LeaseMessage read(int kind, ByteReader in) {
     return switch (kind) {
       case 120 -> {
         List<String> members = in.texts();
         boolean settled = in.flag();
         yield new KnownList(Stamp.read(in), members, settled);
       }
-      case 121 ->
-          format >= Format.SIXTH
-              ? new LeaseAsk(in.flag(), in.list(RunId::read), in.varLong(), in.flag(), in.flag())
-              : new LeaseAsk(in.flag(), List.of(), 0, false, false);
+      case 121 -> new LeaseAsk(in.flag(), in.list(RunId::read), in.varLong(), in.flag(), in.flag());
       case 122 ->
           new Grant(
               in.flag() ? Position.read(in) : null,
@@ -94,8 +81,7 @@ final class LeaseCodec {
               in.flag());
       case 123 -> new RoundRole(in.flag(), in.varInt(), in.texts());
       case 124 ->
-          new Report(
-              in.varInt(), in.list(Position::read), in.flag() ? readVouching(in, format) : null);
+          new Report(in.varInt(), in.list(Position::read), in.flag() ? readVouching(in) : null);
       case 125 -> new Wanted(in.list(RunId::read));
       case 126 -> new Common(in.list(Position::read));
       case 127 -> new Late(in.list(RunId::read));

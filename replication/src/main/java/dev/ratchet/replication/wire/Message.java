@@ -31,7 +31,7 @@ public sealed interface Message {
    * @param knowsVoters false only before the first voter set has reached the sender
    * @param epoch of the sender's disk
    * @param rivalEpoch one that was serving beside the sender's, which keeps both closed; or 0
-   * @param reopenings those that the sender holds or has joined. It needs format 6
+   * @param reopenings those that the sender holds or has joined
    * @param accepted its disk is part of the cluster's history, whichever reopenings it lacks. A
    *     server of an older format does not tell, and is believed
    * @param format the newest that both ends read; it is not sent, as the link agreed on it
@@ -74,7 +74,7 @@ public sealed interface Message {
    * The share of the last second that the sender lost to its processor or its network, and whether
    * it has fallen far behind its peers in that or in a transfer. It keeps no link open.
    *
-   * @param holdsUpFiles it lags in a way that slows a transfer; false before format 6
+   * @param holdsUpFiles it lags in a way that slows a transfer
    */
   record Stalls(int percent, boolean lags, boolean holdsUpFiles) implements Message {
     public static final Stalls NONE = new Stalls(0, false, false);
@@ -85,7 +85,7 @@ public sealed interface Message {
     }
   }
 
-  /** Is sent back at once. It needs format 6, and keeps no link open. */
+  /** Is sent back at once. It keeps no link open. */
   record Echo(boolean returns) implements Message {}
 
   /** What keeps the cluster's time. It keeps no link open. */
@@ -111,13 +111,10 @@ public sealed interface Message {
   /** Answers the hello of a server that an operator removed, with the version of that departure. */
   record Removed(long version) implements Message {}
 
-  /** Answers that, with the later version that the sender has had since. It needs format 5. */
+  /** Answers that, with the later version that the sender has had since. */
   record Readmitted(String address, long version) implements Message {}
 
-  /**
-   * Answers the hello of a suspect from before a reopening, with all that the sender holds. It
-   * needs format 6.
-   */
+  /** Answers the hello of a suspect from before a reopening, with all that the sender holds. */
   record Reopened(Reopenings reopenings, List<Position> heads) implements Message {}
 
   /** Asks the receiver to keep pulling, as a witness or as a neighbour, or to stop. */
@@ -144,7 +141,7 @@ public sealed interface Message {
    * Asks for a read lease.
    *
    * @param urgent the last one has run out, or is short
-   * @param panel whom the sender asks for short leases, from format 6 on; or empty
+   * @param panel whom the sender asks for short leases; or empty
    * @param shortMillis the length that it wants, if the receiver is one of those; or 0
    * @param waitsForWan it shows all that has reached another site, and the rest is on its way
    * @param queued as in {@link Vouching}: that wait has become a standstill
@@ -187,7 +184,7 @@ public sealed interface Message {
    * Whom and what the sender's word depends on.
    *
    * @param holders the runs that may hold the sender's lease
-   * @param panels those to which it may have referred a holder, from format 6 on
+   * @param panels those to which it may have referred a holder
    * @param vouches false while an earlier run's leases may last
    * @param queued the sender shows no more only because its journal waits for another site
    */
@@ -202,7 +199,7 @@ public sealed interface Message {
   /** These runs lag behind a quorum, so their leases are not to be extended. */
   record Late(List<RunId> runs) implements LeaseMessage {}
 
-  /** For the panel, from format 6 on: only these runs lag behind a quorum at this moment. */
+  /** For the panel: only these runs lag behind a quorum at this moment. */
   record Lagging(List<RunId> runs) implements LeaseMessage {}
 
   /** What gets a site's changes into a second site. */
@@ -212,7 +209,7 @@ public sealed interface Message {
    * How much of the receiver's journal, and of the sender's, is durable in another site.
    *
    * @param anchor a position that includes both, and that the other site's vector holds
-   * @param timeMillis the least that the sender knows the cluster's time to be. It needs format 6
+   * @param timeMillis the least that the sender knows the cluster's time to be
    */
   record Relayed(long receiversUsn, long sendersUsn, Position anchor, long timeMillis)
       implements OffSiteMessage {}
@@ -297,7 +294,7 @@ public sealed interface Message {
   /**
    * The sender's journal up to a USN has all that was held in those sites.
    *
-   * @param blocked whether the wave went on without a line that is alive but full, from format 5 on
+   * @param blocked whether the wave went on without a line that is alive but full
    * @param noticed the sites that had shown the record of notices before
    */
   record Gathered(
@@ -404,7 +401,7 @@ public sealed interface Message {
    * @param heldUsn the sender's durable vector entry for the receiver's run
    * @param takenWeight of all the stream's changes that the sender is done with
    * @param heads what the sender got elsewhere meanwhile, so that a lagging stream can skip it
-   * @param timeMillis the least that the cluster's time is at the sender, or 0. It needs format 6
+   * @param timeMillis the least that the cluster's time is at the sender, or 0
    */
   record Ack(long heldUsn, int stream, long takenWeight, List<Position> heads, long timeMillis)
       implements Message {}
@@ -438,7 +435,7 @@ public sealed interface Message {
   /** Asks for a slot in which to copy a checkpoint, or gives it back. */
   record SeedAsk(boolean wanted) implements Message {}
 
-  /** With {@code reverted}, which needs format 5, the sender's disk is {@link Trust#REVERTED}. */
+  /** With {@code reverted}, the sender's disk is {@link Trust#REVERTED}. */
   record SeedReply(boolean granted, boolean reverted) implements Message {}
 
   /** Servers in the receiver's own site from which it might catch up. */
@@ -467,7 +464,7 @@ public sealed interface Message {
   record Forward(long id, long sentAt, byte[] request, List<WriteNotice> notices)
       implements OwnerMessage {}
 
-  /** The client of a forwarded request has left. It needs format 5. */
+  /** The client of a forwarded request has left. */
   record Withdraw(long id) implements OwnerMessage {}
 
   record Forwarded(long id, Fate fate, byte[] answer) implements OwnerMessage {}

@@ -84,16 +84,12 @@ public final class MessageCodec {
         writePulse(m.pulse(), out).varLong(m.epoch().number());
         out.list(m.epoch().superseded(), (number, to) -> to.varLong(number));
         out.varLong(m.rivalEpoch());
-        if (format >= Format.SIXTH) {
-          m.reopenings().write(out).flag(m.accepted());
-        }
+        m.reopenings().write(out).flag(m.accepted());
       }
       case Pulse m -> writePulse(m, out.unsignedByte(2)).flag(m.pastGate()).flag(m.vouched());
       case Message.Stalls m -> {
         out.unsignedByte(112).varLong(m.percent()).flag(m.lags());
-        if (format >= Format.SIXTH) {
-          out.flag(m.holdsUpFiles());
-        }
+        out.flag(m.holdsUpFiles());
       }
       case Message.Echo m -> out.unsignedByte(113).flag(m.returns());
       case TimeAsk m -> out.unsignedByte(110).signedVarLong(m.askedAt());
@@ -111,27 +107,21 @@ public final class MessageCodec {
         out.flag(m.role() == TreeRole.STANDBY).flag(m.role() == TreeRole.PARENT);
       }
       case LayerMessage m -> LayerCodec.write(m, out);
-      case LeaseMessage m -> LeaseCodec.write(m, format, out);
+      case LeaseMessage m -> LeaseCodec.write(m, out);
       case Relayed m -> {
         m.anchor().write(out.unsignedByte(23).varLong(m.receiversUsn()).varLong(m.sendersUsn()));
-        if (format >= Format.SIXTH) {
-          out.signedVarLong(m.timeMillis());
-        }
+        out.signedVarLong(m.timeMillis());
       }
       case WanNews m -> write(m, out.unsignedByte(140));
       case Gather m -> {
         m.wave().write(out.unsignedByte(142));
-        if (format >= Format.SIXTH) {
-          out.varLong(m.noticeUsn());
-        }
+        out.varLong(m.noticeUsn());
       }
       case Gathered m -> {
         m.wave().write(out.unsignedByte(143));
         out.varLong(m.lastUsn()).texts(m.sites());
         out.flag(m.blocked());
-        if (format >= Format.SIXTH) {
-          out.texts(m.noticed());
-        }
+        out.texts(m.noticed());
       }
       case Departed m ->
           out.unsignedByte(141).varLong(m.receiversUsn()).list(m.heads(), Position::write);
@@ -164,9 +154,7 @@ public final class MessageCodec {
       case Ack m -> {
         out.unsignedByte(8).varLong(m.heldUsn()).varLong(m.stream()).varLong(m.takenWeight());
         out.list(m.heads(), Position::write);
-        if (format >= Format.SIXTH) {
-          out.signedVarLong(m.timeMillis());
-        }
+        out.signedVarLong(m.timeMillis());
       }
       case Behind m ->
           out.unsignedByte(9)
@@ -198,9 +186,7 @@ public final class MessageCodec {
               .signedVarLong(m.uptime());
       case Forward m -> {
         out.unsignedByte(182).varLong(m.id()).signedVarLong(m.sentAt()).bytes(m.request());
-        if (format >= Format.SIXTH) {
-          out.list(m.notices(), WriteNotice::write);
-        }
+        out.list(m.notices(), WriteNotice::write);
       }
       case Withdraw m -> out.unsignedByte(184).varLong(m.id());
       case Forwarded m ->
@@ -244,11 +230,11 @@ public final class MessageCodec {
               readHelloPulse(in),
               new Epochs(in.varLong(), in.list(ByteReader::varLong)),
               in.varLong(),
-              format >= Format.SIXTH ? Reopenings.read(in) : Reopenings.NONE,
-              format < Format.SIXTH || in.flag(),
+              Reopenings.read(in),
+              in.flag(),
               format);
       case 2 -> readPulse(in);
-      case 112 -> new Message.Stalls(in.varInt(), in.flag(), format >= Format.SIXTH && in.flag());
+      case 112 -> new Message.Stalls(in.varInt(), in.flag(), in.flag());
       case 113 -> new Message.Echo(in.flag());
       case 110 -> new TimeAsk(in.signedVarLong());
       case 144 ->
@@ -272,13 +258,7 @@ public final class MessageCodec {
               in.varLong(),
               in.flag(),
               positions(in));
-      case 8 ->
-          new Ack(
-              in.varLong(),
-              in.varInt(),
-              in.varLong(),
-              positions(in),
-              format >= Format.SIXTH ? in.signedVarLong() : 0);
+      case 8 -> new Ack(in.varLong(), in.varInt(), in.varLong(), positions(in), in.signedVarLong());
       case 9 -> new Behind(in.varInt(), in.varLong(), in.varLong(), in.varLong());
       case 10 -> new Trimmed(in.varInt(), in.varLong(), positions(in));
       case 11 -> new Ask(in.varLong(), in.varLong(), proof(in.flag(), in.flag()));
@@ -292,22 +272,11 @@ public final class MessageCodec {
       case 16 -> new Compare();
       case 17 -> new Heads(positions(in));
       case 18 -> new Rejection(in.text());
-      case 120, 121, 122, 123, 124, 125, 126, 127, 128 -> LeaseCodec.read(kind, in, format);
-      case 23 ->
-          new Relayed(
-              in.varLong(),
-              in.varLong(),
-              Position.read(in),
-              format >= Format.SIXTH ? in.signedVarLong() : 0);
+      case 120, 121, 122, 123, 124, 125, 126, 127, 128 -> LeaseCodec.read(kind, in);
+      case 23 -> new Relayed(in.varLong(), in.varLong(), Position.read(in), in.signedVarLong());
       case 140 -> wanNews(in);
-      case 142 -> new Gather(Position.read(in), format >= Format.SIXTH ? in.varLong() : 0);
-      case 143 ->
-          new Gathered(
-              Position.read(in),
-              in.varLong(),
-              in.texts(),
-              in.flag(),
-              format >= Format.SIXTH ? in.texts() : List.of());
+      case 142 -> new Gather(Position.read(in), in.varLong());
+      case 143 -> new Gathered(Position.read(in), in.varLong(), in.texts(), in.flag(), in.texts());
       case 141 -> new Departed(in.varLong(), in.list(Position::read));
       case 80 -> new WayOut(flow(in.unsignedByte()), in.varInt());
       case 25 -> new Refresh(in.varLong());
@@ -321,11 +290,7 @@ public final class MessageCodec {
       case 180 -> new OwnerAsk(in.varLong(), in.flag());
       case 181 -> new OwnerReply(in.varLong(), in.flag(), in.varLong(), in.signedVarLong());
       case 182 ->
-          new Forward(
-              in.varLong(),
-              in.signedVarLong(),
-              in.bytes(),
-              format >= Format.SIXTH ? in.list(WriteNotice::read) : List.of());
+          new Forward(in.varLong(), in.signedVarLong(), in.bytes(), in.list(WriteNotice::read));
       case 183 -> new Forwarded(in.varLong(), fate(in.flag(), in.flag()), in.bytes());
       case 184 -> new Withdraw(in.varLong());
       default -> throw new NewerFormatException("message " + kind);

@@ -82,21 +82,6 @@ public final class ConfigurationCheck {
     }
   }
 
-  /** Whether it makes a rule that a server of release 0.7.0 would store, and not obey. */
-  public static boolean needsSixthFormat(ParsedWrite update) {
-    return update.mods().stream()
-        .filter(mod -> mod.kind() != Mod.Kind.DELETE)
-        .anyMatch(mod ->
-            switch (mod.attr().key()) {
-              case "ratchetrole" ->
-                  mod.values().stream()
-                      .map(Role::named)
-                      .anyMatch(it -> it != null && it.isOfCluster());
-              case "objectclass" -> mod.values().stream().anyMatch(AuditRule::isClass);
-              default -> false;
-            });
-  }
-
   /** Attributes narrow only an editor, and members narrow every role but that of the owners. */
   private static void checkRole(@Nullable Entry rule, List<Mod> mods) throws Refusal {
     for (byte[] name : ModifiedValues.after(rule, Schema.standard().attr("ratchetRole"), mods)) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the server that made a write whether its entry still has the uSNChanged, or the date, that
- * the write gave it. It travels in the place of a write, and to the owner only from format 6 on.
+ * the write gave it. It travels in the place of a write.
  *
  * @param writer any point in that server's journal, since no other's numbers count
  */
@@ -23,10 +23,7 @@ public record NumberCheck(SessionToken writer, long entryId, byte[] value) {
   public static final List<String> OWN_ATTRIBUTES =
       List.of(Types.USN_CHANGED.name(), Types.MODIFY_TIMESTAMP.name(), "whenChanged");
 
-  /**
-   * That of an LDAP compare, as which it is framed. A read-only server does not know the cluster's
-   * format, and a source of release 0.7.0 answers a compare with a plain refusal.
-   */
+  /** That of an LDAP compare, as which it is framed. */
   private static final int TAG = 0x6E;
 
   /** Null for any other message. */

@@ -2,9 +2,7 @@ package dev.ratchet.security.route;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.OwnerHandle;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.RequestStage;
@@ -111,11 +109,6 @@ public final class Route implements AutoCloseable {
     return question.holds;
   }
 
-  /** The one that all of the cluster's servers speak. */
-  public int format() {
-    return replica.format();
-  }
-
   /** What this server does as the owner, for {@link OwnerHandle#serve}. */
   public OwnerHandle.Handler service(ClientRequests clients) {
     return new OwnerService(this, clients, awaitAudit);
@@ -144,15 +137,6 @@ public final class Route implements AutoCloseable {
                 errand.write(), errand.options(), configuration.uniqueTypes(), directory.schema());
     if (need == OwnerNeed.NONE || (watch.isLost() && need.yieldsTo(Routed.Miss.OUT_OF_REACH))) {
       return errand.makeHere(errand.options());
-    }
-    if (errand.write() instanceof ParsedWrite.Joint && format() < Format.SIXTH) {
-      // The owner may be a server that cannot read it.
-      return completedFuture(
-          new Routed.Here(
-              WriteResult.refused(
-                  ResultCode.UNWILLING_TO_PERFORM,
-                  "it involves unique values; run the command again once all servers are upgraded",
-                  directory.seenUsn())));
     }
     errand.options().requester().enters(RequestStage.OWNER);
     return new OwnerTrip(this, errand, need)

@@ -21,7 +21,7 @@ final class JournalFollower {
   /** Each run's last change, when the journal ended at that USN. */
   private record Heads(Map<RunId, Long> ofRuns, long tick, long lastUsn, long millis) {}
 
-  private record Step(long afterUsn, ChangeBlock block, int format) {}
+  private record Step(long afterUsn, ChangeBlock block) {}
 
   private final HistoryService.Ports run;
   private final HistoryStore store;
@@ -56,7 +56,7 @@ final class JournalFollower {
     Step step = read(usn, untilUsn);
     usn = step.afterUsn + step.block.count();
     if (step.block.count() > 0) {
-      store.record(step.block.changes(), usn, run.directory().schema(), step.format);
+      store.record(step.block.changes(), usn, run.directory().schema());
     } else {
       passedOverUsn = usn;
     }
@@ -69,18 +69,17 @@ final class JournalFollower {
     Journal journal = run.journal();
     return run.ask(replica -> {
       if (afterUsn < journal.trimmedUsn()) {
-        return new Step(journal.trimmedUsn(), new PlainChanges(List.of()), replica.format());
+        return new Step(journal.trimmedUsn(), new PlainChanges(List.of()));
       }
       if (journal.mountHolding(afterUsn + 1) instanceof Mount.Placed placed) {
-        return new Step(placed.lastUsn(), new PlainChanges(List.of()), replica.format());
+        return new Step(placed.lastUsn(), new PlainChanges(List.of()));
       }
       ChangeBlock packed = journal.packedAfter(afterUsn);
       return new Step(
           afterUsn,
           packed != null && afterUsn + packed.count() <= untilUsn
               ? packed
-              : new PlainChanges(journal.read(afterUsn, untilUsn, STEP_WEIGHT)),
-          replica.format());
+              : new PlainChanges(journal.read(afterUsn, untilUsn, STEP_WEIGHT)));
     });
   }
 

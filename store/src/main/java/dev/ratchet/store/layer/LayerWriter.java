@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class LayerWriter implements AutoCloseable {
   private final Path path;
   private final BlockOutput file;
-  private final int format;
 
   /** Each list in it has a true flag before each item, and a false one at its end. */
   private final ByteWriter footer = new ByteWriter(1024);
@@ -34,9 +33,8 @@ public final class LayerWriter implements AutoCloseable {
 
   private boolean finished;
 
-  /** The file must not exist. Any server that speaks that format can read it. */
-  public LayerWriter(Path file, int format) throws IOException {
-    this.format = format;
+  /** The file must not exist. */
+  public LayerWriter(Path file) throws IOException {
     path = file;
     this.file = new BlockOutput(file);
   }
@@ -45,7 +43,7 @@ public final class LayerWriter implements AutoCloseable {
   public void row(long id, byte[] row) {
     Invariant.check(id > lastId && sections.isEmpty(), "a layer's rows come first, and in order");
     if (rowPart == null) {
-      rowPart = new RowPartWriter(file, id, format);
+      rowPart = new RowPartWriter(file, id);
     }
     rowPart.add(id, row);
     lastId = id;

@@ -3,7 +3,6 @@ package dev.ratchet.store.layer;
 import com.unboundid.ldap.sdk.RDN;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.state.EntryState;
@@ -22,7 +21,6 @@ final class RowEncoder {
   private static final int STAMPS_COMPARED = 16;
 
   private final PartEncoder part;
-  private final int format;
   private final StateFields fields = new StateFields();
   private final TimeText timeText = new TimeText();
   private final Numbering shapes = new Numbering();
@@ -38,14 +36,13 @@ final class RowEncoder {
   private int valueColumn;
   private int lastValueColumn;
 
-  RowEncoder(PartEncoder part, int format) {
+  RowEncoder(PartEncoder part) {
     this.part = part;
-    this.format = format;
   }
 
   void encode(long id, byte[] row) {
     idText.clear();
-    if (format >= Format.SIXTH && !EntryId.isImported(id)) {
+    if (!EntryId.isImported(id)) {
       Shape.writeNumberOf(id, idText);
     }
     // The shape is known only at the end, and a reader needs it first.
@@ -66,7 +63,7 @@ final class RowEncoder {
 
   /** After the last page. */
   void finish(ByteWriter model, ByteWriter directory) {
-    UsnTrend trend = format < Format.SIXTH ? UsnTrend.FLAT : usns.fit(origins.size());
+    UsnTrend trend = usns.fit(origins.size());
     usns.fill(part, trend);
     shapes.write(model);
     names.write(model);
@@ -103,7 +100,7 @@ final class RowEncoder {
     int known = origins.size();
     int origin = origins.of(in.array(), in.position(), in.position() + 2 * Long.BYTES);
     Stamp stamp = new Stamp(version, time, RunId.read(in), in.varLong());
-    int sibling = format < Format.SIXTH ? -1 : indexOfSameChange(stamp);
+    int sibling = indexOfSameChange(stamp);
     stamps.add(stamp);
     if (sibling >= 0) {
       step(Shape.READ_VERSION, sibling);

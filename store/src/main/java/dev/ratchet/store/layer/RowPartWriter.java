@@ -19,12 +19,12 @@ final class RowPartWriter {
   private int rows;
   private int rowsInPage;
 
-  RowPartWriter(BlockOutput file, long firstId, int format) {
+  RowPartWriter(BlockOutput file, long firstId) {
     this.file = file;
     this.firstId = firstId;
     lastId = firstId;
     tokens = new PartEncoder(file);
-    encoder = new RowEncoder(tokens, format);
+    encoder = new RowEncoder(tokens);
   }
 
   void add(long id, byte[] row) {

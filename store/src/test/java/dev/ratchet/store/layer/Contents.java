@@ -3,7 +3,6 @@ package dev.ratchet.store.layer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.state.EntryState;
@@ -140,7 +139,7 @@ final class Contents {
   }
 
   int write(Path file) throws IOException {
-    try (LayerWriter writer = new LayerWriter(file, Format.NEWEST)) {
+    try (LayerWriter writer = new LayerWriter(file)) {
       rows.forEach(writer::row);
       sections.forEach((name, keys) -> {
         writer.section(name);

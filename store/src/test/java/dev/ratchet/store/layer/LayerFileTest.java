@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.state.EntryState;
@@ -53,23 +52,18 @@ class LayerFileTest {
   }
 
   @Test
-  void aStampThatDiffersOnlyInItsVersionIsFreeFromTheSixthFormatOn() throws IOException {
-    long without = bytesOfResets(Format.FIFTH, List.of());
+  void aStampThatDiffersOnlyInItsVersionIsFree() throws IOException {
     List<Edit> lock = List.of(new Edit.Restate("pwdAccountLockedTime", 1, List.of()));
 
-    assertThat(bytesOfResets(Format.FIFTH, lock)).isGreaterThan(without * 3 / 2);
-    assertThat(bytesOfResets(Format.SIXTH, lock)).isLessThan(without + 100);
+    assertThat(bytesOfResets(lock)).isLessThan(bytesOfResets(List.of()) + 100);
   }
 
+  /** The old file has the same 1,000 entries, from three origins. */
   @Test
   void aUsnThatFollowsTheTimeAndASidThatFollowsTheIdAreFreeFromTheSixthFormatOn()
       throws IOException {
-    assertThat(bytesOfAdds(Format.FIFTH) - bytesOfAdds(Format.SIXTH)).isGreaterThan(4 * 1000);
-  }
-
-  /** Of 1,000 entries from three origins, which it also reads back. */
-  private long bytesOfAdds(int format) throws IOException {
-    Path file = folder.resolve("adds-" + format);
+    Path old = Path.of("src/test/resources/adds-of-format-5.layer");
+    Path file = folder.resolve("adds");
     Random random = new Random(1);
     NavigableMap<Long, byte[]> rows = new TreeMap<>();
     while (rows.size() < 1000) {
@@ -83,22 +77,24 @@ class LayerFileTest {
           new Op.Modify(1, List.of(sid)), new Stamp(time, time, run, run.low() + 3 * millis));
       rows.put(EntryId.created(run, rid), StateCodec.encode(state));
     }
-    try (LayerWriter writer = new LayerWriter(file, format)) {
+    try (LayerWriter writer = new LayerWriter(file)) {
       rows.forEach(writer::row);
       writer.finish(new byte[0]);
     }
-    try (LayerFile layer = LayerFile.open(file)) {
-      rows.forEach((id, row) -> assertThat(layer.row(id)).isEqualTo(row));
+    for (Path each : List.of(old, file)) {
+      try (LayerFile layer = LayerFile.open(each)) {
+        rows.forEach((id, row) -> assertThat(layer.row(id)).isEqualTo(row));
+      }
     }
-    return Files.size(file);
+    assertThat(Files.size(old) - Files.size(file)).isGreaterThan(4 * 1000);
   }
 
-  private long bytesOfResets(int format, List<Edit> more) throws IOException {
-    Path file = folder.resolve(format + "-" + more.size());
+  private long bytesOfResets(List<Edit> more) throws IOException {
+    Path file = folder.resolve("resets-" + more.size());
     List<Edit> edits = new ArrayList<>(more);
     edits.add(new Edit.Replace("description", List.of(new byte[] {'x'})));
     Random random = new Random(1);
-    try (LayerWriter writer = new LayerWriter(file, format)) {
+    try (LayerWriter writer = new LayerWriter(file)) {
       for (int id = 1; id <= 1000; id++) {
         long time = 1_800_000_000_000L + random.nextInt(1 << 22);
         EntryState state = new EntryState();
@@ -164,7 +160,7 @@ class LayerFileTest {
 
   @Test
   void aLayerThatIsNotFinishedLeavesNoFile() throws IOException {
-    try (LayerWriter writer = new LayerWriter(folder.resolve("layer"), Format.NEWEST)) {
+    try (LayerWriter writer = new LayerWriter(folder.resolve("layer"))) {
       writer.row(2, new byte[1]);
       assertThatThrownBy(() -> writer.row(2, new byte[1])).hasMessageContaining("in order");
     }

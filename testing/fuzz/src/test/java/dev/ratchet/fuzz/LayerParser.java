@@ -2,7 +2,6 @@ package dev.ratchet.fuzz;
 
 import static dev.ratchet.fuzz.Parser.require;
 
-import dev.ratchet.model.Format;
 import dev.ratchet.state.EntryState;
 import dev.ratchet.state.StateCodec;
 import dev.ratchet.store.Keys;
@@ -28,7 +27,7 @@ final class LayerParser implements Parser {
   LayerParser() throws IOException {
     file.toFile().deleteOnExit();
     Files.delete(file);
-    try (LayerWriter writer = new LayerWriter(file, Format.NEWEST)) {
+    try (LayerWriter writer = new LayerWriter(file)) {
       for (int id = 1; id <= ROWS; id++) {
         writer.row(id, row(id));
       }

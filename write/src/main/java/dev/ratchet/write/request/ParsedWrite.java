@@ -102,7 +102,7 @@ public sealed interface ParsedWrite {
     }
   }
 
-  /** A joint write of only uidNumber or gidNumber, which an owner of format 5 can read too. */
+  /** A joint write of only uidNumber or gidNumber. */
   record Renumber(Attr attr, List<Move> moves) implements ParsedWrite {
     /** An entry's new number. It goes by the key, and the name is for people. */
     public record Move(long id, Dn dn, byte[] to) {}

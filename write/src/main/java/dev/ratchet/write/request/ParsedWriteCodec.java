@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 
-/** A {@link ParsedWrite} as one server passes it to another, from format 5 on. */
+/** A {@link ParsedWrite} as one server passes it to another. */
 final class ParsedWriteCodec {
   private static final int ADD = 0;
   private static final int MODIFY = 1;
@@ -20,7 +20,6 @@ final class ParsedWriteCodec {
 
   private static final int RENUMBER = 5;
 
-  /** It needs format 6. */
   private static final int JOINT = 6;
 
   private static final List<JointPart.Fate> FATES = List.of(JointPart.Fate.values());

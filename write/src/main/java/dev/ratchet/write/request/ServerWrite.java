@@ -29,7 +29,6 @@ public sealed interface ServerWrite {
 
   int GRACE_USE = 1;
 
-  /** From format 6. */
   int NEXT_CUT = 2;
 
   ParsedWrite update();

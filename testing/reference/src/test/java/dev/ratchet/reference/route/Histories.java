@@ -55,7 +55,7 @@ public record Histories(Path scratch) implements Route {
     List<Change> fresh =
         journal.stream().skip(store.bookmark().usn()).filter(it -> !it.control()).toList();
     if (!fresh.isEmpty()) {
-      store.record(fresh, journal.size(), server.directory().schema(), server.core().format());
+      store.record(fresh, journal.size(), server.directory().schema());
     }
   }
 
