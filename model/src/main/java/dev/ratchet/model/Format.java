@@ -23,13 +23,15 @@ public final class Format {
   /** The newest that 0.8.0 reads. */
   public static final int SIXTH = 6;
 
+  public static final int SEVENTH = 7;
+
   /**
    * Older data is still read, but nothing older is written, and a peer that cannot read this format
    * is refused. An older disk rises to it at its gate.
    */
   public static final int OLDEST_SPOKEN = SIXTH;
 
-  public static final int NEWEST = SIXTH;
+  public static final int NEWEST = SEVENTH;
 
   private Format() {}
 }
