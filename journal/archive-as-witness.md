@@ -23,7 +23,11 @@ The archive now says `In step` only when the cluster has the mark. Otherwise a s
 |---|---|
 | Each server must hold all that the archive has | No. After a power cut during a WAN cut, each site lacks what the other saved alone, and both would stay closed. |
 | Each must hold its own site's part | No. A head names a run and no site, and an old ledger does not know the later runs. |
-| **The archive intersects what they lack** | Chosen. Each must hold what no other was found to hold. If one serves, nothing is asked, as without an archive. |
+| **The archive intersects what they lack** | Chosen. Each must hold what no other was found to hold. At first nothing was asked if any server served, [which was wrong](bugs/restored-site-opens-because-another-serves.md). |
+| **Each must also hold what it has held before** | Added. The intersection alone opens a restored site that is cut off, if another site still has its writes. |
+
+The archive knows two things of what a server has held. While no server hears every site, it asks each serving one which heads it has, and keeps that in memory. Otherwise a change counts as held everywhere once two later questions have passed through every site, and the pieces record that.
+We counted it after the first such question on paper. A power cut that takes the WAN too would then often close a site for the others' last milliseconds.
 
 Answers count only within one epoch and one round of reopening. Otherwise the first server of a restore from the archive, which holds everything, would open the old disks beside it.
 They must also be later than the start of the run that they speak for: a server that served a second ago may have been put back since. So the archive first asks who waits, then compares, and addresses its word to a run.
@@ -46,5 +50,6 @@ A `reopen` while the archive is out of reach marks nothing. Most often the power
 ## What it cannot do
 
 - An archive that signs in as a person is no witness, since a closed server has no entries that it could trust with a password. It leaves a mark that says so, or each power cut would need an operator.
-- An empty or reverted folder objects to nothing. The ledger's mark would show that the folder is too old, but a power cut after the archive was replaced leaves the same disks, and must not need an operator.
+- A folder that went back together with the disks objects to nothing. One that is empty, or older than the ledger's mark, [gives no word](bugs/empty-archive-opens-restored-disks.md). So a power cut just after the archive's folder was replaced needs an operator.
+- A disk that went back by less than about two seconds, and is then cut off, may open without writes that another site holds.
 - A site that restarts while it is cut off from all others and from the archive cannot know that they kept running. Before, it opened. Now it waits, which is the price of the rule.

@@ -50,10 +50,7 @@ A write is dated between its beginning and its saving, so "dated before T" is ne
 A write counts by its date plus that lead. The sum never falls along a chain of causes, so the cut is closed under them. Once an origin's write is left out, so is all that follows it from that origin.
 A server learns dates only from changes that it journals one by one. So the argument assumes that a restart or a mount takes longer than the clocks differ.
 
-The core's own records have no say. A server at its gate dates them by an unchecked clock, and one dated tomorrow would have ended its origin's writes. They are kept up to where the archive has all that was saved before T. The new epoch clears nearly all of them.
-
-Each piece, which is about a second of changes, also notes the source's time after it was read. Pieces from before T are copied into the backup's journal as they are. Only the few around T are unpacked.
-If those times go back over T, it names two moments, and is refused.
+How the restore uses those dates, and what it does after a wrong clock, is in [a moment from its changes](a-moment-from-its-changes.md).
 
 T itself is left out. So the time that the history shows for a bad change is the one to give.
 

@@ -3,127 +3,35 @@ package dev.ratchet.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ratchet.archive.folder.ArchiveFolder;
+import dev.ratchet.archive.folder.Encryption;
 import dev.ratchet.archive.folder.Start;
 import dev.ratchet.archive.follow.Archiver;
 import dev.ratchet.archive.follow.Backups;
-import dev.ratchet.archive.follow.Recording;
 import dev.ratchet.archive.follow.SiteReader;
 import dev.ratchet.archive.follow.Witness;
-import dev.ratchet.archive.restore.Moment;
-import dev.ratchet.archive.restore.Undone;
-import dev.ratchet.archive.wire.Standing;
-import dev.ratchet.disk.DataDirectory;
-import dev.ratchet.disk.DiskLimits;
-import dev.ratchet.disk.FileDisk;
-import dev.ratchet.disk.JournalListener;
 import dev.ratchet.model.Stamp;
-import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.record.Position;
-import dev.ratchet.transfer.backup.BackupFile;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An archive on real files, which follows a {@link MockCluster} one turn at a time. */
-class ArchiveTest {
-  private static final Duration DAY = Duration.ofDays(1);
-
-  private record Restored(Set<Stamp> writes, BitSet pools, List<String> warnings) {}
-
-  @TempDir Path scratch;
-  private Path path;
-  private MockCluster cluster;
-  private ArchiveFolder folder;
-  private Recording recording;
-  private List<SiteReader> readers;
-
-  @BeforeEach
-  void begin() throws IOException {
-    path = scratch.resolve("archive");
-    cluster = new MockCluster(scratch);
-    open();
-    beginAnew(Start.Cause.NEW_TIMELINE);
-  }
-
-  @AfterEach
-  void crash() throws IOException {
-    folder.close();
-  }
-
-  private void open() throws IOException {
-    folder = new ArchiveFolder(path, null, 4);
-    recording = new Recording(folder);
-    readers = Stream.generate(() -> new SiteReader(cluster, recording, () -> {})).limit(2).toList();
-  }
-
-  private void beginAnew(Start.Cause cause) throws IOException {
-    recording.beginAnew(cause, cluster.standing("url0", Standing.Question.about(List.of(), true)));
-    backUp();
-  }
-
-  private void backUp() throws IOException {
-    assertThat(
-            new Backups(cluster, folder, recording, new Archiver.Terms(DAY.negated(), DAY))
-                .turn(cluster.sources("")))
-        .isPresent();
-  }
-
-  private SiteReader.Result read(int site) throws IOException {
-    SiteReader.Result result = readers.get(site).turn(cluster.sources("site" + site)).result();
-    recording.seal();
-    return result;
-  }
-
-  private Stamp write(int server) {
-    return cluster.write(cluster.nodes.get(server));
-  }
-
-  private Restored restore(@Nullable Long until) throws IOException {
-    Moment moment = new Moment(path, until == null ? null : Instant.ofEpochMilli(until));
-    Path data = Files.createTempDirectory(scratch, "restored");
-    try (BackupFile backup = BackupFile.open(moment.backup())) {
-      backup.extractTo(data);
-    }
-    moment.addTo(data, message -> message, new Undone());
-    try (DataDirectory directory =
-            DataDirectory.ofAnyCluster(data, DiskLimits.of(Long.MAX_VALUE, 0));
-        FileDisk disk = directory.open(directory.current(), JournalListener.NONE)) {
-      Set<Stamp> writes = new HashSet<>();
-      disk.journal()
-          .replay(
-              0,
-              batch ->
-                  batch.changes().stream()
-                      .filter(change -> !change.control())
-                      .forEach(change -> writes.add(change.stamp())));
-      return new Restored(
-          writes, Ledger.open(disk).claims().takenAndNext(0, List.of()), moment.warnings());
-    }
-  }
-
+/** How the archive follows, keeps its files and speaks as a witness. */
+class ArchiveTest extends ArchiveRig {
   @Test
   void itTellsWaitingServersWhatAllOfThemLackAlsoAfterItsOwnCrash() throws IOException {
     Stamp write = write(0);
@@ -141,6 +49,119 @@ class ArchiveTest {
     assertThat(witness.turn(cluster.contacts())).isTrue();
     assertThat(cluster.nodes.get(2).testimony.unheld())
         .containsExactly(new Position(write.origin(), write.originUsn()));
+  }
+
+  @Test
+  void aServerMustHaveWhatHadReachedEverySiteThoughAnotherSiteHoldsIt() throws IOException {
+    Stamp write = write(1);
+    read(0);
+    read(0);
+    crash();
+    open();
+    assertThat(unheldAfterRestoreOfFirstSite()).containsExactly(position(write));
+  }
+
+  @Test
+  void aServerMustHaveWhatItHeldWhileASiteWasAway() throws IOException {
+    Stamp write = write(1);
+    cluster.cut = true;
+    write(3);
+    read(1);
+    assertThat(unheldAfterRestoreOfFirstSite()).containsExactly(position(write));
+  }
+
+  @Test
+  void aServerThatServesWithoutAWriteDoesNotSpeakForOneThatLostIt() throws IOException {
+    cluster.cut = true;
+    Stamp write = write(0);
+    read(0);
+    cluster.nodes.getFirst().waits = true;
+    assertThat(unheldAfterRestoreOfFirstSite()).containsExactly(position(write));
+  }
+
+  private List<Position> unheldAfterRestoreOfFirstSite() {
+    Witness witness = new Witness(cluster, recording);
+    witness.turn(cluster.contacts());
+    for (MockCluster.Node node : List.of(cluster.nodes.get(0), cluster.nodes.get(2))) {
+      cluster.forget(node, 1);
+      node.waits = true;
+    }
+    witness.turn(cluster.contacts());
+    return cluster.nodes.getFirst().testimony.unheld();
+  }
+
+  private static Position position(Stamp write) {
+    return new Position(write.origin(), write.originUsn());
+  }
+
+  /** It leaves backups as they are, and puts its name before changes. */
+  private record Label(String recipients) implements Encryption {
+    @Override
+    public Content encrypted(Content plain) {
+      return out -> {
+        if (out instanceof ByteArrayOutputStream) {
+          out.write(recipients.charAt(0));
+        }
+        plain.writeTo(out);
+      };
+    }
+
+    @Override
+    public Encryption reread() {
+      return this;
+    }
+
+    byte[] open(byte[] message) throws IOException {
+      if (message[0] != recipients.charAt(0)) {
+        throw new IOException("it is for another key");
+      }
+      return Arrays.copyOfRange(message, 1, message.length);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachKeyRestoresTheMomentsOfItsTime(boolean restarts) throws IOException {
+    Backups backups = new Backups(cluster, folder, recording, new Archiver.Terms(DAY, DAY));
+    recording.encryptWith(new Label("old"));
+    assertThat(backups.turn(cluster.sources(""))).isPresent();
+    Stamp early = write(0);
+    read(0);
+    encryption = new Label("new");
+    if (restarts) {
+      crash();
+      open();
+      recording.followKey();
+    } else {
+      recording.encryptWith(encryption);
+    }
+    assertThat(recording.isRestorable()).isFalse();
+    backUp();
+    Stamp late = write(0);
+    read(0);
+
+    key = new Label("old")::open;
+    assertThat(restore(early.timeMillis() + 1).writes()).containsOnly(early);
+    key = new Label("new")::open;
+    assertThat(restore(null).writes()).containsOnly(early, late);
+  }
+
+  @Test
+  void aBackupNeedsNoFileWithEarlierPieces() throws IOException {
+    write(0);
+    read(0);
+    read(0);
+    read(0);
+    backUp();
+    for (int i = 0; i < 4; i++) {
+      read(0);
+    }
+    for (Path file : files(".changes")) {
+      if (Long.parseLong(file.getFileName().toString(), 0, 12, 10) < recording.started().number()) {
+        Files.write(file, new byte[1]);
+      }
+    }
+    assertThat(restore(null).writes()).hasSize(1);
   }
 
   @ParameterizedTest
@@ -187,18 +208,18 @@ class ArchiveTest {
     }
     for (long until : random.longs(12, first, last).toArray()) {
       Restored restored = restore(until);
-      assertThat(restored.warnings).isEmpty();
-      assertThat(restored.pools.stream()).containsAll(claimed.stream().boxed().toList());
+      assertThat(restored.warnings()).isEmpty();
+      assertThat(restored.pools().stream()).containsAll(claimed.stream().boxed().toList());
       for (MockCluster.Write write : cluster.writes) {
-        if (restored.writes.contains(write.stamp())) {
+        if (restored.writes().contains(write.stamp())) {
           assertThat(write.realMillis()).isLessThan(until + skew);
-          assertThat(restored.writes).containsAll(write.causes());
+          assertThat(restored.writes()).containsAll(write.causes());
         } else {
           assertThat(write.realMillis()).isGreaterThanOrEqualTo(until - skew);
         }
       }
     }
-    assertThat(restore(null).writes).hasSameSizeAs(cluster.writes);
+    assertThat(restore(null).writes()).hasSameSizeAs(cluster.writes);
   }
 
   @Test
@@ -209,8 +230,8 @@ class ArchiveTest {
     Stamp effect = write(1);
     read(0);
     assertThat(effect.timeMillis()).isLessThan(cause.timeMillis());
-    assertThat(restore(effect.timeMillis() + 1).writes).isEmpty();
-    assertThat(restore(cause.timeMillis() + 1).writes).containsOnly(cause, effect);
+    assertThat(restore(effect.timeMillis() + 1).writes()).isEmpty();
+    assertThat(restore(cause.timeMillis() + 1).writes()).containsOnly(cause, effect);
   }
 
   @Test
@@ -221,15 +242,15 @@ class ArchiveTest {
     write(0);
     write(1);
     read(0);
-    assertThat(restore(known.timeMillis() + 1).writes).containsOnly(known);
-    assertThat(restore(known.timeMillis() + 1).warnings)
+    assertThat(restore(known.timeMillis() + 1).writes()).containsOnly(known);
+    assertThat(restore(known.timeMillis() + 1).warnings())
         .singleElement()
         .asString()
         .contains("out of the archive's reach");
     cluster.heal(true);
     assertThat(read(0)).isEqualTo(SiteReader.Result.BLOCKED);
     assertThat(read(1)).isEqualTo(SiteReader.Result.HAS_EVERY_SITE);
-    assertThat(restore(known.timeMillis() + 1).writes).containsOnly(late, known);
+    assertThat(restore(known.timeMillis() + 1).writes()).containsOnly(late, known);
   }
 
   @Test
@@ -245,9 +266,9 @@ class ArchiveTest {
     assertThat(read(0)).isEqualTo(SiteReader.Result.BLOCKED);
     beginAnew(Start.Cause.GAP);
     read(0);
-    assertThat(restore(early.timeMillis() + 1).writes).containsOnly(early);
+    assertThat(restore(early.timeMillis() + 1).writes()).containsOnly(early);
     assertThatThrownBy(() -> restore(late.timeMillis() + 1)).hasMessageContaining("has a gap");
-    assertThat(restore(null).writes).containsOnly(early, late);
+    assertThat(restore(null).writes()).containsOnly(early, late);
   }
 
   @Test
@@ -274,8 +295,8 @@ class ArchiveTest {
     backUp();
     long afterBackup = cluster.now + 1;
     read(0);
-    assertThat(restore(afterBackup).writes).containsOnly(early, later);
-    assertThat(restore(early.timeMillis() + 1).writes).containsOnly(early);
+    assertThat(restore(afterBackup).writes()).containsOnly(early, later);
+    assertThat(restore(early.timeMillis() + 1).writes()).containsOnly(early);
   }
 
   @Test
@@ -288,8 +309,8 @@ class ArchiveTest {
     beginAnew(Start.Cause.LOSS);
     read(0);
     assertThatThrownBy(() -> restore(null)).hasMessageContaining("lost saved writes");
-    assertThat(restore(lost.timeMillis() + 1).writes).containsOnly(lost);
-    assertThat(restore(cluster.now).writes).containsOnly(next);
+    assertThat(restore(lost.timeMillis() + 1).writes()).containsOnly(lost);
+    assertThat(restore(cluster.now).writes()).containsOnly(next);
   }
 
   @Test
@@ -311,7 +332,7 @@ class ArchiveTest {
     cluster.timeline = new Timeline(0, 1);
     write(0);
     assertThat(read(0)).isEqualTo(SiteReader.Result.OTHER_TIMELINE);
-    assertThat(restore(null).writes).isEmpty();
+    assertThat(restore(null).writes()).isEmpty();
   }
 
   @Test
@@ -339,7 +360,7 @@ class ArchiveTest {
       Files.delete(file);
       assertThatThrownBy(() -> restore(null)).hasMessageMatching(".*(is missing|no backup).*");
       if (!file.getFileName().toString().startsWith("000000000001")) {
-        assertThat(restore(early.timeMillis() + 1).writes).containsOnly(early);
+        assertThat(restore(early.timeMillis() + 1).writes()).containsOnly(early);
         earlyRestores++;
       }
       Files.write(file, sound);
@@ -364,7 +385,7 @@ class ArchiveTest {
     open();
     read(0);
     read(0);
-    assertThat(restore(null).writes).hasSize(2);
+    assertThat(restore(null).writes()).hasSize(2);
     Files.write(last.getLast(), foreign);
     assertThatThrownBy(() -> restore(null)).hasMessageContaining("does not follow");
   }
@@ -379,7 +400,7 @@ class ArchiveTest {
     assertThat(recording.flaw()).contains("is missing");
     beginAnew(Start.Cause.GAP);
     read(0);
-    assertThat(restore(null).writes).hasSize(1);
+    assertThat(restore(null).writes()).hasSize(1);
   }
 
   @Test
@@ -388,14 +409,14 @@ class ArchiveTest {
     read(0);
     recording.startNextBackup(Start.Cause.NEXT_BACKUP);
     folder.addBackup(recording.started().number(), cluster.now, out -> out.write(1));
-    assertThat(restore(null).writes).hasSize(1);
+    assertThat(restore(null).writes()).hasSize(1);
     crash();
     open();
     assertThat(files(".backup")).hasSize(1);
     assertThat(recording.isRestorable()).isTrue();
     backUp();
     read(0);
-    assertThat(restore(null).writes).hasSize(1);
+    assertThat(restore(null).writes()).hasSize(1);
   }
 
   @Test
@@ -413,7 +434,7 @@ class ArchiveTest {
     assertThat(files(".backup")).hasSize(3);
     assertThat(files(".changes").getFirst().getFileName().toString())
         .doesNotStartWith("000000000001");
-    assertThat(restore(cluster.now - DAY.toMillis()).writes).hasSize(4);
+    assertThat(restore(cluster.now - DAY.toMillis()).writes()).hasSize(4);
   }
 
   @Test
@@ -443,7 +464,7 @@ class ArchiveTest {
       write(0);
     }
     assertThat(files(".backup")).hasSize(4);
-    assertThat(restore(early.timeMillis() + 1).writes).hasSize(2).contains(early);
+    assertThat(restore(early.timeMillis() + 1).writes()).hasSize(2).contains(early);
   }
 
   @Test
@@ -472,15 +493,6 @@ class ArchiveTest {
     } finally {
       archiver.stop();
       running.get();
-    }
-  }
-
-  private List<Path> files(String... endings) throws IOException {
-    try (Stream<Path> files = Files.list(path)) {
-      return files
-          .filter(file -> Stream.of(endings).anyMatch(file.toString()::endsWith))
-          .sorted()
-          .toList();
     }
   }
 }

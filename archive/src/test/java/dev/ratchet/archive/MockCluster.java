@@ -19,8 +19,10 @@ import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.log.Stretch;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.Control;
+import dev.ratchet.replication.record.Placement;
 import dev.ratchet.replication.record.PlainChanges;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.state.change.Author;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.KeptValues;
@@ -40,6 +42,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,10 @@ final class MockCluster implements Servers {
 
   /** {@code causes} are all that its server had. */
   record Write(Stamp stamp, long realMillis, Set<Stamp> causes) {}
+
+  interface Stall {
+    void pass() throws IOException;
+  }
 
   final class Node {
     final Source source;
@@ -82,6 +89,14 @@ final class MockCluster implements Servers {
   final List<Node> nodes = IntStream.range(0, 4).mapToObj(Node::new).toList();
   long now = START;
   boolean cut;
+
+  /** Whether the first site has declared the second gone. */
+  boolean removed;
+
+  /** What happens while the next answer is on its way. */
+  @Nullable Stall stall;
+
+  private long listVersion;
   Timeline timeline = new Timeline(0, 0);
 
   MockCluster(Path scratch) {
@@ -141,6 +156,47 @@ final class MockCluster implements Servers {
     originate(node, 2 * now, true, new Control.Claim(List.of(pool)).encode());
   }
 
+  /** The server writes its entry in the roster. */
+  void enrol(Node node) {
+    record(
+        node,
+        new ServerEntry(
+            node.source.name(),
+            node.source.site(),
+            "",
+            ++listVersion,
+            List.of(),
+            new UUID(0, node.run.hashCode()),
+            "",
+            0,
+            0,
+            false,
+            Placement.NONE));
+  }
+
+  void removeSecondSite() {
+    cut = true;
+    removed = true;
+    for (Source gone : sources("site1")) {
+      record(nodes.getFirst(), new Control.Departure(gone.name(), ++listVersion, true));
+    }
+  }
+
+  void readmit() {
+    removed = false;
+    heal(false);
+    enrol(nodes.get(1));
+    enrol(nodes.get(3));
+  }
+
+  void setClocks(long aheadMillis) {
+    nodes.forEach(node -> node.skewMillis = aheadMillis);
+  }
+
+  void record(Node node, Control record) {
+    originate(node, ++now + node.skewMillis, true, record.encode());
+  }
+
   private Stamp originate(Node node, long date, boolean control, byte[] payload) {
     Stamp stamp = new Stamp(date, date, node.run, node.journal.size() + 1L);
     node.journal.add(new Change(stamp, node.heads().of(node.run), control, payload));
@@ -179,7 +235,7 @@ final class MockCluster implements Servers {
   private Node reach(String url) throws IOException {
     Node node =
         nodes.stream().filter(each -> each.source.url().equals(url)).findAny().orElseThrow();
-    if (node.down) {
+    if (node.down || (removed && node.source.site().equals("site1"))) {
       throw new IOException(node.whyDown);
     }
     return node;
@@ -226,9 +282,13 @@ final class MockCluster implements Servers {
         new News.Goal(
             node.journal.size(),
             millis,
-            !cut,
-            List.of("site0", "site1"),
+            !cut || removed,
+            removed ? List.of("site0") : List.of("site0", "site1"),
             !node.heads().hold(question.heads()));
+    if (stall instanceof Stall meanwhile) {
+      stall = null;
+      meanwhile.pass();
+    }
     return News.read(
         Envelope.of(
                 new News(

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ArchiveFolder implements Closeable {
   private final Path path;
-  private final @Nullable Encryption encryption;
+  private volatile @Nullable Encryption encryption;
   private final int piecesToJoin;
   private final Closeable lock;
   private final List<Listing.PieceFile> unjoined = new ArrayList<>();
@@ -49,6 +49,15 @@ public final class ArchiveFolder implements Closeable {
     return Listing.of(path);
   }
 
+  public @Nullable Encryption encryption() {
+    return encryption;
+  }
+
+  /** For the files that are begun from now on. */
+  public void encryptWith(Encryption next) {
+    encryption = next;
+  }
+
   /** The next piece follows this one, which is the last. */
   public void goOnFrom(StoredPiece stored) {
     lastChecksum = stored.checksum();
@@ -56,6 +65,10 @@ public final class ArchiveFolder implements Closeable {
 
   /** Returns the piece's number. After a failure, the folder must be opened anew. */
   public long add(Piece piece, List<PackedChanges> changes) throws IOException {
+    if (piece.start() != null) {
+      // A file can be read only from its beginning, and a backup must need no earlier piece.
+      join();
+    }
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     if (!changes.isEmpty()) {
       byte[] plain = new ByteWriter().list(changes, PackedChanges::write).toArray();
@@ -76,6 +89,10 @@ public final class ArchiveFolder implements Closeable {
   }
 
   private void join() throws IOException {
+    if (unjoined.size() < 2) {
+      unjoined.clear();
+      return;
+    }
     add(
         new Listing.PieceFile(unjoined.getFirst().first(), last).name(),
         out -> {

@@ -11,4 +11,10 @@ public interface Encryption {
   }
 
   Content encrypted(Content plain) throws IOException;
+
+  /** Differs whenever the keys do. It is not empty. */
+  String recipients();
+
+  /** With the keys that its files have now. */
+  Encryption reread() throws IOException;
 }

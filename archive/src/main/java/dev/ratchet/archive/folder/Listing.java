@@ -63,6 +63,11 @@ public record Listing(Path folder, List<Base> bases, List<PieceFile> files, List
     }
   }
 
+  /** The number of the oldest piece that is kept. */
+  public long first() {
+    return files.isEmpty() ? 1 : files.getFirst().first();
+  }
+
   /** The highest number that a piece is known to have had, or 0. */
   public long last() {
     return Stream.of(

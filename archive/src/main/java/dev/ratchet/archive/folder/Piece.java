@@ -2,6 +2,7 @@ package dev.ratchet.archive.folder;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Format;
 import dev.ratchet.replication.record.Position;
 import java.util.BitSet;
 import java.util.List;
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param millis the cluster's time, after all of its changes were saved
  * @param oneSiteMillis the pieces so far have all that some site had saved by then, or 0
  * @param allSitesMillis the same for every site
+ * @param unheard the sites that lay behind then
  * @param heads those that its changes have moved
+ * @param writes the same without the core's own records
+ * @param common the changes that are newly known to have reached every site
  * @param pools the ID pools that they claim
  * @param base a backup that was finished meanwhile
  */
@@ -21,7 +25,10 @@ public record Piece(
     long millis,
     long oneSiteMillis,
     long allSitesMillis,
+    List<String> unheard,
     List<Position> heads,
+    List<Position> writes,
+    List<Position> common,
     BitSet pools,
     @Nullable Start start,
     @Nullable Base base) {
@@ -29,14 +36,22 @@ public record Piece(
     return start != null && start.cause().breaks();
   }
 
-  static Piece read(ByteReader in) {
+  static Piece read(ByteReader in, int format) {
+    long millis = in.varLong();
+    long oneSiteMillis = in.varLong();
+    long allSitesMillis = in.varLong();
+    List<Position> heads = in.list(Position::read);
+    boolean seventh = format >= Format.SEVENTH;
     return new Piece(
-        in.varLong(),
-        in.varLong(),
-        in.varLong(),
-        in.list(Position::read),
+        millis,
+        oneSiteMillis,
+        allSitesMillis,
+        seventh ? in.texts() : List.of(),
+        heads,
+        seventh ? in.list(Position::read) : heads,
+        seventh ? in.list(Position::read) : List.of(),
         readPools(in),
-        in.flag() ? Start.read(in) : null,
+        in.flag() ? Start.read(in, format) : null,
         in.flag() ? Base.read(in) : null);
   }
 
@@ -48,6 +63,7 @@ public record Piece(
 
   void write(ByteWriter out) {
     out.varLong(millis).varLong(oneSiteMillis).varLong(allSitesMillis).list(heads, Position::write);
+    out.texts(unheard).list(writes, Position::write).list(common, Position::write);
     out.list(pools.stream().boxed().toList(), (pool, to) -> to.varLong(pool)).flag(start != null);
     if (start != null) {
       start.write(out);

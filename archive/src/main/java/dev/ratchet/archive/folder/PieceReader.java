@@ -50,6 +50,11 @@ public final class PieceReader implements AutoCloseable {
     return wanted <= last;
   }
 
+  /** The number of the next piece. */
+  public long wanted() {
+    return wanted;
+  }
+
   public StoredPiece next() throws IOException {
     StoredPiece before = previous;
     previous = null;

@@ -2,6 +2,7 @@ package dev.ratchet.archive.folder;
 
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.model.Format;
 import dev.ratchet.replication.ledger.Timeline;
 import java.util.List;
 
@@ -9,11 +10,11 @@ import java.util.List;
  * A piece from which the archive can be read without those before it. A backup belongs to each. Its
  * piece has every head, and every ID pool that the archive has seen.
  *
- * @param lostMillis when the archive last held writes that the cluster then lost, or 0
  * @param gapMillis when the last gap or loss ended, or 0
+ * @param recipients names the keys that all from here on is encrypted to
  */
 public record Start(
-    Cause cause, String cluster, Timeline timeline, long lostMillis, long gapMillis) {
+    Cause cause, String cluster, Timeline timeline, long gapMillis, String recipients) {
   /** The order is part of the format. */
   public enum Cause {
     NEXT_BACKUP,
@@ -21,28 +22,38 @@ public record Start(
     NEW_TIMELINE,
     /** No server had the next changes in its journal, or the archive's own files were damaged. */
     GAP,
-    /** The cluster lacks writes that the archive has, and no operator has said so. */
+    /** The cluster lacks writes that the archive has. */
     LOSS,
     /**
      * The changes since the last backup would slow a restore. Its backup is kept only for a while.
      */
-    MANY_CHANGES;
+    MANY_CHANGES,
+    /** The cluster lacks only some of the core's own records, so the heads go back before those. */
+    LOST_RECORDS,
+    /** The last backup is encrypted to other keys than the changes from here on. */
+    NEW_KEY;
 
     /** Whether the changes from here on do not follow those before. */
     public boolean breaks() {
-      return this != NEXT_BACKUP && this != MANY_CHANGES;
+      return this == NEW_TIMELINE || this == GAP || this == LOSS;
     }
   }
 
   private static final List<Cause> CAUSES = List.of(Cause.values());
 
-  static Start read(ByteReader in) {
-    return new Start(
-        CAUSES.get(in.varInt()), in.text(), Timeline.read(in), in.varLong(), in.varLong());
+  static Start read(ByteReader in, int format) {
+    Cause cause = CAUSES.get(in.varInt());
+    String cluster = in.text();
+    Timeline timeline = Timeline.read(in);
+    if (format < Format.SEVENTH) {
+      var _ = in.varLong(); // The time of a loss, which the heads show.
+      return new Start(cause, cluster, timeline, in.varLong(), "unknown");
+    }
+    return new Start(cause, cluster, timeline, in.varLong(), in.text());
   }
 
   void write(ByteWriter out) {
     timeline.write(out.varLong(CAUSES.indexOf(cause)).text(cluster));
-    out.varLong(lostMillis).varLong(gapMillis);
+    out.varLong(gapMillis).text(recipients);
   }
 }

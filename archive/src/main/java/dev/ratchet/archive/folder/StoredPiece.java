@@ -28,7 +28,7 @@ public record StoredPiece(
 
   static byte[] encode(long number, int previous, Piece piece, boolean encrypted, byte[] body) {
     ByteWriter head =
-        new ByteWriter().unsignedByte(Format.SIXTH).varLong(number).signedVarLong(previous);
+        new ByteWriter().unsignedByte(Format.SEVENTH).varLong(number).signedVarLong(previous);
     piece.write(head);
     head.flag(encrypted).signedVarLong(checksum(body)).varLong(body.length);
     return ByteBuffer.allocate(HEADER_BYTES + head.size() + body.length)
@@ -59,7 +59,7 @@ public record StoredPiece(
         in.varLong(),
         checksum,
         (int) in.signedVarLong(),
-        Piece.read(in),
+        Piece.read(in, format),
         in.flag(),
         (int) in.signedVarLong(),
         in.varInt(),

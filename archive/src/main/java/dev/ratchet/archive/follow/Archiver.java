@@ -2,6 +2,7 @@ package dev.ratchet.archive.follow;
 
 import dev.ratchet.archive.folder.ArchiveFolder;
 import dev.ratchet.archive.folder.Base;
+import dev.ratchet.archive.folder.Encryption;
 import dev.ratchet.archive.folder.Start;
 import dev.ratchet.archive.wire.Source;
 import dev.ratchet.archive.wire.Standing;
@@ -49,6 +50,7 @@ public final class Archiver {
   private record Outcome(SiteReader.Turn turn, long sinceNanos) {}
 
   private final Servers servers;
+  private final ArchiveFolder folder;
   private final Recording recording;
   private final Backups backups;
   private final Witness witness;
@@ -68,6 +70,7 @@ public final class Archiver {
   /** The last line whose being in step the cluster has heard of. */
   private volatile long reportedLine = -1;
 
+  private String keyTrouble = "";
   private boolean toldOfLoss;
   private long inStepMillis;
   private long inStepNanos = System.nanoTime();
@@ -78,6 +81,7 @@ public final class Archiver {
   public Archiver(Servers servers, ArchiveFolder folder, Terms terms, Consumer<String> log)
       throws IOException {
     this.servers = servers;
+    this.folder = folder;
     this.log = log;
     recording = new Recording(folder);
     backups = new Backups(servers, folder, recording, terms);
@@ -88,12 +92,14 @@ public final class Archiver {
       throw new IOException(
           "the folder is the archive of another cluster (" + last.start().cluster() + ")");
     }
+    recording.followKey();
   }
 
   /** Returns after {@link #stop}, and throws if the folder cannot be written. */
   public void run() throws IOException, InterruptedException {
     repeat("archive-watch", PERIOD, this::watch);
     repeat("archive-witness", PERIOD, this::testify);
+    repeat("archive-key", PERIOD, this::rereadKey);
     repeat("archive-backup", PERIOD, this::backUp);
     while (!stop.await(PERIOD.toMillis(), TimeUnit.MILLISECONDS)) {
       recording.seal();
@@ -151,11 +157,13 @@ public final class Archiver {
         switch (end.result()) {
           case OTHER_TIMELINE ->
               beginAnew(Start.Cause.NEW_TIMELINE, "the directory was restored or reopened", url);
-          case LOSS ->
-              beginAnew(
-                  Start.Cause.LOSS,
-                  "THE CLUSTER HAS LOST SAVED WRITES, which the archive still has",
-                  url);
+          case LOSS -> {
+            if (recording.dropLostRecords(ask(url, Standing.Question.about(List.of(), true)))) {
+              outcomes.clear();
+            } else {
+              beginAnew(Start.Cause.LOSS, "the servers lack some of its changes", url);
+            }
+          }
           default ->
               beginAnew(
                   Start.Cause.GAP, "no server in reach has the next changes in its journal", url);
@@ -209,7 +217,9 @@ public final class Archiver {
 
   private void beginAnew(Start.Cause cause, String why, List<String> urls) throws IOException {
     long before = recording.inStepMillis();
-    recording.beginAnew(cause, ask(urls, Standing.Question.about(List.of(), true)));
+    if (recording.beginAnew(cause, ask(urls, Standing.Question.about(List.of(), true)))) {
+      log.accept("THE CLUSTER HAS LOST SAVED WRITES, which the archive still has.");
+    }
     outcomes.clear();
     if (!why.isEmpty()) {
       log.accept(
@@ -276,6 +286,22 @@ public final class Archiver {
     if (turn.result() == SiteReader.Result.HAS_EVERY_SITE) {
       leader = site;
       ledNanos = System.nanoTime();
+    }
+  }
+
+  private void rereadKey() {
+    try {
+      if (stop.getCount() > 0 && folder.encryption() instanceof Encryption keys) {
+        recording.encryptWith(keys.reread());
+      }
+      keyTrouble = "";
+    } catch (IOException e) {
+      String why = String.valueOf(e.getMessage());
+      if (!why.equals(keyTrouble)) {
+        log.accept(
+            "It goes on with the public key that it has, since it can read no other: " + why);
+      }
+      keyTrouble = why;
     }
   }
 

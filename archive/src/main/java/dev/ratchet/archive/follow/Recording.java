@@ -2,6 +2,7 @@ package dev.ratchet.archive.follow;
 
 import dev.ratchet.archive.folder.ArchiveFolder;
 import dev.ratchet.archive.folder.Base;
+import dev.ratchet.archive.folder.Encryption;
 import dev.ratchet.archive.folder.Listing;
 import dev.ratchet.archive.folder.Piece;
 import dev.ratchet.archive.folder.PieceReader;
@@ -12,6 +13,7 @@ import dev.ratchet.archive.wire.News;
 import dev.ratchet.archive.wire.Standing;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
+import dev.ratchet.model.RunId;
 import dev.ratchet.replication.identity.ClusterClock;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.PackedChanges;
@@ -19,6 +21,7 @@ import dev.ratchet.replication.record.Position;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +43,11 @@ public final class Recording {
   private final BitSet pools = new BitSet();
   private final Map<String, Long> bySite = new HashMap<>();
   private Heads heads = new Heads(List.of());
+
+  /** The same without the core's own records, whose loss is no loss of writes. */
+  private Heads writes = new Heads(List.of());
+
+  private Spread spread = new Spread();
   private @Nullable Started started;
   private @Nullable Base base;
   private boolean restorable;
@@ -58,6 +66,9 @@ public final class Recording {
   private final List<PackedChanges> changes = new ArrayList<>();
   private final BitSet claimed = new BitSet();
   private Heads moved = new Heads(List.of());
+  private Heads written = new Heads(List.of());
+  private List<String> unheard = List.of();
+  private boolean everySite;
   private long weight;
   private long oneSiteMillis;
   private long allSitesMillis;
@@ -67,10 +78,7 @@ public final class Recording {
     this.folder = folder;
     dropUnfinishedBackup(folder);
     Listing listing = folder.list();
-    long first =
-        !listing.bases().isEmpty()
-            ? listing.bases().getLast().start()
-            : listing.files().isEmpty() ? 1 : listing.files().getFirst().first();
+    long first = listing.bases().isEmpty() ? listing.first() : listing.bases().getLast().start();
     try (PieceReader pieces = new PieceReader(listing, first)) {
       while (pieces.hasNext()) {
         try {
@@ -96,11 +104,14 @@ public final class Recording {
 
   private void resume(StoredPiece stored, Listing listing) {
     Piece piece = stored.piece();
+    wentBack |= piece.millis() < millis - ClusterClock.TOLERANCE_MILLIS;
     if (piece.start() instanceof Start start) {
-      note(stored.number(), start, piece.heads());
+      note(stored.number(), start, piece);
     }
     changeBytes += stored.bodyBytes();
     heads.raise(piece.heads());
+    writes.raise(piece.writes());
+    spread.resume(piece);
     pools.or(piece.pools());
     millis = piece.millis();
     inStepMillis = piece.allSitesMillis() > 0 ? piece.allSitesMillis() : inStepMillis;
@@ -115,50 +126,98 @@ public final class Recording {
     folder.goOnFrom(stored);
   }
 
-  private void note(long number, Start start, List<Position> all) {
-    started = new Started(number, start, all);
+  private void note(long number, Start start, Piece piece) {
+    started = new Started(number, start, piece.heads());
     base = null;
     changeBytes = 0;
-    if (start.cause().breaks()) {
-      heads = new Heads(all);
-      bySite.clear();
-      restorable = false;
-      flaw = "";
+    wentBack = false;
+    heads = new Heads(piece.heads());
+    writes = new Heads(piece.writes());
+    restorable &= !start.cause().breaks() && start.cause() != Start.Cause.NEW_KEY;
+    if (start.cause().breaks() || start.cause() == Start.Cause.LOST_RECORDS) {
+      spread = new Spread();
+      spread.resume(piece);
       line++;
+    }
+    if (start.cause().breaks()) {
+      bySite.clear();
+      flaw = "";
     }
   }
 
-  /** Begins with what that server holds, whatever the archive had. A backup must follow. */
-  public synchronized void beginAnew(Start.Cause cause, Standing server) throws IOException {
+  /**
+   * Begins with what that server holds, whatever the archive had. A backup must follow. Returns
+   * whether the server lacks writes of the archive that no whole restore has given up.
+   */
+  public synchronized boolean beginAnew(Start.Cause cause, Standing server) throws IOException {
     seal();
-    long lost =
-        cause == Start.Cause.LOSS
-            ? inStepMillis
-            : started == null || cause == Start.Cause.NEW_TIMELINE ? 0 : started.start.lostMillis();
+    boolean lost =
+        started != null
+            && started.start.timeline().epoch() == server.timeline().epoch()
+            && !new Heads(server.heads()).hold(writes.all());
     millis = server.millis();
     pools.or(server.pools());
+    long gapMillis = lost || cause != Start.Cause.NEW_TIMELINE ? millis : 0;
     start(
-        new Start(
-            cause,
-            server.cluster(),
-            server.timeline(),
-            lost,
-            cause == Start.Cause.NEW_TIMELINE ? 0 : millis),
-        server.heads());
+        new Start(cause, server.cluster(), server.timeline(), gapMillis, recipients()),
+        server.heads(),
+        server.heads(),
+        List.of());
+    return lost;
+  }
+
+  /** Goes on without the core's records that the server lacks, unless it lacks a write too. */
+  public synchronized boolean dropLostRecords(Standing server) throws IOException {
+    Heads theirs = new Heads(server.heads());
+    if (!theirs.hold(writes.all())
+        || !server.timeline().equals(Objects.requireNonNull(started).start.timeline())) {
+      return false;
+    }
+    seal();
+    start(
+        next(Start.Cause.LOST_RECORDS),
+        theirs.limit(heads.all()),
+        writes.all(),
+        theirs.limit(spread.common()));
+    return true;
   }
 
   /** Marks the place for the next backup. */
   public synchronized void startNextBackup(Start.Cause cause) throws IOException {
     seal();
-    Start last = Objects.requireNonNull(started).start;
-    start(
-        new Start(cause, last.cluster(), last.timeline(), last.lostMillis(), last.gapMillis()),
-        heads.all());
+    start(next(cause), heads.all(), writes.all(), spread.common());
   }
 
-  private void start(Start start, List<Position> all) throws IOException {
-    note(add(new Piece(millis, 0, 0, all, pools, start, null), List.of()), start, all);
-    wentBack = false;
+  /** Encrypts to those keys from now on. */
+  public synchronized void encryptWith(Encryption next) throws IOException {
+    if (!next.recipients().equals(recipients())) {
+      seal();
+      folder.encryptWith(next);
+      followKey();
+    }
+  }
+
+  /** No secret key could restore anything from a backup and changes that are for different ones. */
+  public synchronized void followKey() throws IOException {
+    if (started != null && flaw.isEmpty() && !started.start.recipients().equals(recipients())) {
+      startNextBackup(Start.Cause.NEW_KEY);
+    }
+  }
+
+  private String recipients() {
+    return folder.encryption() instanceof Encryption keys ? keys.recipients() : "";
+  }
+
+  private Start next(Start.Cause cause) {
+    Start last = Objects.requireNonNull(started).start;
+    return new Start(cause, last.cluster(), last.timeline(), last.gapMillis(), recipients());
+  }
+
+  private void start(
+      Start start, List<Position> all, List<Position> lastWrites, List<Position> common)
+      throws IOException {
+    Piece piece = new Piece(millis, 0, 0, List.of(), all, lastWrites, common, pools, start, null);
+    note(add(piece, List.of()), start, piece);
   }
 
   /** Returns false, and deletes the backup, if the archive has begun anew meanwhile. */
@@ -174,10 +233,25 @@ public final class Recording {
     return true;
   }
 
-  /** Takes changes that were saved by that time, and returns how many were new. */
-  public synchronized int take(long ofLine, ChangeBlock block, long savedMillis)
-      throws IOException {
-    hear(ofLine, savedMillis);
+  /**
+   * Notes the time of an answer, before its changes are taken. One that is only late is no earlier
+   * than {@code askedMillis}, which is what {@link #millis} was when it was asked for.
+   */
+  public synchronized void hear(long ofLine, long askedMillis, long nowMillis) throws IOException {
+    requireLine(ofLine);
+    if (nowMillis < Math.min(askedMillis, millis) - ClusterClock.TOLERANCE_MILLIS) {
+      seal();
+      bySite.clear();
+      wentBack = true;
+      millis = nowMillis;
+    } else if (askedMillis <= millis) {
+      millis = Math.max(millis, nowMillis);
+    }
+  }
+
+  /** Returns how many of the changes were new. */
+  public synchronized int take(long ofLine, ChangeBlock block) throws IOException {
+    requireLine(ofLine);
     PackedChanges fresh =
         heads.take(
             block instanceof PackedChanges packed ? packed : PackedChanges.of(block.changes()));
@@ -188,6 +262,9 @@ public final class Recording {
     changes.add(fresh);
     changeBytes += fresh.packedBytes();
     moved.raise(fresh.heads());
+    List<Position> lastWrites = lastWrites(fresh);
+    writes.raise(lastWrites);
+    written.raise(lastWrites);
     for (Change control : fresh.controls()) {
       if (Control.decode(control.payload()) instanceof Control.Claim claim) {
         claim.pools().forEach(claimed::set);
@@ -200,24 +277,44 @@ public final class Recording {
     return fresh.count();
   }
 
-  /** A server of that site has given its journal up to the goal. */
-  public synchronized void reached(long ofLine, String site, News.Goal goal, long nowMillis)
-      throws IOException {
-    hear(ofLine, nowMillis);
-    (goal.everySite() ? goal.sites() : List.of(site))
-        .forEach(each -> bySite.put(each, goal.millis()));
-    oneSiteMillis = goal.millis();
-    allSitesMillis =
-        goal.sites().stream().mapToLong(each -> bySite.getOrDefault(each, 0L)).min().orElse(0);
+  /** From the block's head, which has the core's records. */
+  private static List<Position> lastWrites(PackedChanges block) {
+    Map<RunId, Long> last = new HashMap<>();
+    block.spans().stream()
+        .filter(span -> span.writes() > 0)
+        .forEach(span -> last.put(span.origin(), span.lastUsn()));
+    for (Change control : block.controls().reversed()) {
+      last.replace(control.origin(), control.originUsn(), control.previousUsn());
+    }
+    return last.entrySet().stream().map(it -> new Position(it.getKey(), it.getValue())).toList();
   }
 
-  private void hear(long ofLine, long nowMillis) throws IOException {
+  /** A server of that site has given its journal up to the goal. */
+  public synchronized void reached(long ofLine, String site, News.Goal goal) throws IOException {
+    requireLine(ofLine);
+    if (goal.millis() > millis + ClusterClock.TOLERANCE_MILLIS) {
+      // It is from before the clock went back.
+      return;
+    }
+    (goal.everySite() ? goal.sites() : List.of(site))
+        .forEach(each -> bySite.merge(each, goal.millis(), Math::max));
+    everySite |= goal.everySite();
+    oneSiteMillis = Collections.max(bySite.values());
+    allSitesMillis = goal.sites().stream().mapToLong(this::heardMillis).min().orElse(0);
+    unheard =
+        goal.sites().stream()
+            .filter(each -> heardMillis(each) < oneSiteMillis - ClusterClock.TOLERANCE_MILLIS)
+            .toList();
+  }
+
+  private long heardMillis(String site) {
+    return bySite.getOrDefault(site, 0L);
+  }
+
+  private void requireLine(long ofLine) throws IOException {
     if (ofLine != line) {
       throw new IOException("the archive has begun anew");
     }
-    wentBack |= nowMillis < millis - ClusterClock.TOLERANCE_MILLIS;
-    // The pieces so far keep their own times.
-    millis = changes.isEmpty() ? nowMillis : Math.max(millis, nowMillis);
   }
 
   /** Writes the piece that is being filled, if it has any news. */
@@ -229,13 +326,25 @@ public final class Recording {
 
   private void seal(@Nullable Base finished) throws IOException {
     add(
-        new Piece(millis, oneSiteMillis, allSitesMillis, moved.all(), claimed, null, finished),
+        new Piece(
+            millis,
+            oneSiteMillis,
+            allSitesMillis,
+            unheard,
+            moved.all(),
+            written.all(),
+            spread.pass(moved.all(), everySite),
+            claimed,
+            null,
+            finished),
         changes);
     inStepMillis = allSitesMillis > 0 ? allSitesMillis : inStepMillis;
     pools.or(claimed);
     claimed.clear();
     changes.clear();
     moved = new Heads(List.of());
+    written = new Heads(List.of());
+    everySite = false;
     weight = 0;
     oneSiteMillis = 0;
     allSitesMillis = 0;
@@ -264,6 +373,11 @@ public final class Recording {
 
   public synchronized List<Position> heads() {
     return heads.all();
+  }
+
+  /** What every site has held. */
+  public synchronized List<Position> common() {
+    return spread.common();
   }
 
   /** All that it has seen claimed. */

@@ -110,6 +110,7 @@ public final class SiteReader {
     place.taken = taken;
     News.Goal goal = null;
     while (true) {
+      long askedMillis = recording.millis();
       News news =
           servers.changes(
               server.url(),
@@ -132,10 +133,11 @@ public final class SiteReader {
         return Result.LOSS;
       }
       place.sendsHeads = goal.lacksSome();
+      recording.hear(line, askedMillis, news.millis());
       if (!take(news, place)) {
         return Result.BLOCKED;
       } else if (place.usn >= goal.usn()) {
-        recording.reached(line, server.site(), goal, news.millis());
+        recording.reached(line, server.site(), goal);
         return goal.everySite() ? Result.HAS_EVERY_SITE : Result.HAS_ITS_SITE;
       }
       onBacklog.run();
@@ -146,7 +148,7 @@ public final class SiteReader {
     place.usn = news.afterUsn();
     for (Stretch stretch : news.stretches()) {
       int count = stretch.block().count();
-      int fresh = count == 0 ? 0 : recording.take(place.line, stretch.block(), news.millis());
+      int fresh = count == 0 ? 0 : recording.take(place.line, stretch.block());
       place.taken += fresh;
       place.sendsHeads |= count == 0 || fresh < count;
       if (!recording.holds(stretch.absent())) {

@@ -1,5 +1,6 @@
 package dev.ratchet.archive.follow;
 
+import dev.ratchet.archive.wire.Heads;
 import dev.ratchet.archive.wire.Presence;
 import dev.ratchet.replication.join.Testimony;
 import dev.ratchet.replication.ledger.Timeline;
@@ -15,8 +16,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 
-/** Tells the servers that wait at their gates whether the archive holds what they all lack. */
+/** Tells the servers that wait at their gates which of the archive's changes each must have. */
 public final class Witness {
   private interface Call<T> {
     T make(String url) throws IOException;
@@ -25,6 +27,11 @@ public final class Witness {
   private final Servers servers;
   private final Recording recording;
 
+  /** What each server has held while it served, by its URL, since the archive last began anew. */
+  private final Map<String, Heads> shown = new HashMap<>();
+
+  private long line;
+
   public Witness(Servers servers, Recording recording) {
     this.servers = servers;
     this.recording = recording;
@@ -32,10 +39,15 @@ public final class Witness {
 
   /** Asks those servers, and all that they name. Returns whether it told any of a loss. */
   public boolean turn(Collection<String> urls) {
+    if (line != recording.line()) {
+      line = recording.line();
+      shown.clear();
+    }
+    List<Position> heads = recording.heads();
     Map<String, Presence> present = new HashMap<>();
     Set<String> asked = new HashSet<>();
     for (List<String> next = List.copyOf(urls); asked.addAll(next); ) {
-      present.putAll(callEach(next, url -> servers.compare(url, List.of())));
+      present.putAll(callEach(next, url -> servers.compare(url, heads)));
       next =
           present.values().stream()
               .flatMap(each -> each.adminUrls().stream())
@@ -43,6 +55,14 @@ public final class Witness {
               .distinct()
               .toList();
     }
+    present.forEach((url, each) -> {
+      if (each.holding().serves()) {
+        Set<Position> lacking = new HashSet<>(each.holding().lacking());
+        shown
+            .computeIfAbsent(url, _ -> new Heads(List.of()))
+            .raise(heads.stream().filter(head -> !lacking.contains(head)).toList());
+      }
+    });
     return present.values().stream().anyMatch(each -> each.holding().waits()) && testify(present);
   }
 
@@ -52,19 +72,37 @@ public final class Witness {
         recording.started() instanceof Recording.Started last
             ? last.start().timeline()
             : new Timeline(0, 0);
+    long millis = recording.millis();
     List<Position> heads = recording.heads();
+    Map<String, List<Position>> held = new HashMap<>();
+    first.keySet().forEach(url -> held.put(url, heldBefore(url)));
+    // All get one question, so that what they lack can be compared.
+    List<Position> asked =
+        Stream.concat(heads.stream(), held.values().stream().flatMap(List::stream))
+            .distinct()
+            .toList();
     Map<String, Testimony.Holding> second =
-        callEach(first.keySet(), url -> servers.compare(url, heads).holding());
+        callEach(first.keySet(), url -> servers.compare(url, asked).holding());
     Map<String, Testimony> words = new HashMap<>();
     first.forEach((url, before) -> {
       if (second.get(url) instanceof Testimony.Holding now
           && now.waits()
           && now.run().equals(before.holding().run())) {
-        words.put(url, Testimony.of(now, second.values(), timeline, recording.pools()));
+        List<Position> unheld =
+            Testimony.unheld(now, second.values(), held.getOrDefault(url, List.of()));
+        words.put(url, new Testimony(now.run(), timeline, unheld, recording.pools(), millis));
       }
     });
     return callEach(words.keySet(), url -> tell(url, Objects.requireNonNull(words.get(url))))
         .containsValue(true);
+  }
+
+  private List<Position> heldBefore(String url) {
+    Heads held = new Heads(recording.common());
+    if (shown.get(url) instanceof Heads own) {
+      held.raise(own.all());
+    }
+    return held.all();
   }
 
   private boolean tell(String url, Testimony testimony) throws IOException {

@@ -47,6 +47,10 @@ final class Continuation {
     return Timeline.of(ledger).equals(timeline) && heads.hold(lastChanges);
   }
 
+  Ledger ledger() {
+    return ledger;
+  }
+
   boolean holds(Change change) {
     return change.originUsn() <= heads.of(change.origin());
   }

@@ -1,20 +1,26 @@
 package dev.ratchet.archive.restore;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.ratchet.archive.folder.Base;
 import dev.ratchet.archive.folder.Listing;
 import dev.ratchet.archive.folder.Piece;
 import dev.ratchet.archive.folder.PieceReader;
 import dev.ratchet.archive.folder.Start;
 import dev.ratchet.archive.folder.StoredPiece;
+import dev.ratchet.platform.Wording;
 import dev.ratchet.replication.identity.ClusterClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Which of an archive's pieces make up one moment. It reads only their heads. */
+/**
+ * Which backup a moment begins with, and whether the pieces reach it. It reads only their heads.
+ */
 final class Plan {
   /** In place of a time: all that the archive has. */
   static final long END = Long.MAX_VALUE;
@@ -23,29 +29,26 @@ final class Plan {
   final Base base;
   final long untilMillis;
 
+  final Course course;
+
   /** All that the archive has seen, also after the moment. */
   final BitSet pools = new BitSet();
 
-  /** The pieces up to here hold only writes that were saved before the moment. */
-  long lastWhole;
-
-  /** No piece after this one has a write that was. */
+  /** With this piece, the archive has all that the listed sites had saved before the moment. */
   long lastNeeded;
 
-  /** How far those pieces have some site's writes, and every site's. */
+  /** The last piece that follows the backup without a gap. */
+  long lastFollowing;
+
+  /** How far the needed pieces have some site's writes, and every site's. */
   long oneSiteMillis;
 
-  long allSitesMillis;
-
-  /** Whether changes after the moment are missing. */
-  boolean hasLaterGap;
-
+  private long allSitesMillis;
+  private List<String> unheard = List.of();
   private @Nullable Piece first;
   private @Nullable Start breaksWith;
   private String flaw = "";
   private boolean named;
-  private boolean complete;
-  private long latestMillis;
 
   /** Throws if the moment cannot be restored exactly. */
   Plan(Path folder, long untilMillis) throws IOException {
@@ -61,13 +64,22 @@ final class Plan {
             .orElseThrow(() ->
                 new IOException(
                     "the archive begins at " + time(listing.bases().getFirst().millis() + 1)));
+    course = new Course(untilMillis);
+    try (PieceReader pieces = new PieceReader(listing, listing.first())) {
+      while (pieces.wanted() < base.start()) {
+        try {
+          var _ = course.take(pieces.next());
+        } catch (PieceReader.Flaw beforeTheBackup) {
+          // The moment needs none of its changes.
+        }
+      }
+    }
     try (PieceReader pieces = new PieceReader(listing, base.start())) {
       while (pieces.hasNext()) {
         try {
           take(pieces.next());
         } catch (PieceReader.Flaw e) {
           flaw = goesOn() ? String.valueOf(e.getMessage()) : flaw;
-          hasLaterGap = true;
         }
       }
     }
@@ -89,39 +101,43 @@ final class Plan {
     return breaksWith == null && flaw.isEmpty();
   }
 
-  private void take(StoredPiece stored) throws IOException {
+  private void take(StoredPiece stored) {
     Piece piece = stored.piece();
+    boolean wentBack = course.take(stored);
     pools.or(piece.pools());
     named |= base.equals(piece.base());
     if (stored.number() == base.start()) {
       first = piece;
-    } else if (piece.breaks()) {
-      breaksWith = goesOn() ? piece.start() : breaksWith;
-      hasLaterGap = true;
+    } else if (piece.breaks() && goesOn()) {
+      breaksWith = piece.start();
     }
     if (!goesOn()) {
       return;
     }
-    if (piece.millis() < untilMillis) {
-      if (latestMillis - ClusterClock.TOLERANCE_MILLIS > untilMillis) {
-        throw new IOException(
-            "the cluster's clock went back from %s to %s, so that time names two moments"
-                .formatted(time(latestMillis), time(piece.millis())));
-      }
-      lastWhole = stored.number();
-      complete = false;
-    }
-    latestMillis = Math.max(latestMillis, piece.millis());
-    if (!complete) {
+    lastFollowing = stored.number();
+    if (!isComplete()) {
       lastNeeded = stored.number();
-      oneSiteMillis = piece.oneSiteMillis() > 0 ? piece.oneSiteMillis() : oneSiteMillis;
-      allSitesMillis = piece.allSitesMillis() > 0 ? piece.allSitesMillis() : allSitesMillis;
-      complete = allSitesMillis >= untilMillis;
+      oneSiteMillis = Math.max(wentBack ? 0 : oneSiteMillis, piece.oneSiteMillis());
+      allSitesMillis = Math.max(wentBack ? 0 : allSitesMillis, piece.allSitesMillis());
+      unheard = piece.oneSiteMillis() > 0 ? piece.unheard() : unheard;
     }
   }
 
+  private boolean isComplete() {
+    return allSitesMillis >= untilMillis;
+  }
+
   private void requireExact() throws IOException {
-    if (!flaw.isEmpty() && (!complete || !named)) {
+    for (Course.Step step : course.steps) {
+      if (step.number() > base.start() && step.fromMillis() >= untilMillis) {
+        throw Repeat.refusal(step.fromMillis(), step.toMillis());
+      }
+    }
+    List<Long> losses =
+        course.lossMillis().stream()
+            .filter(at -> at > listing.bases().getFirst().millis())
+            .toList();
+    if (!flaw.isEmpty() && (!isComplete() || !named)) {
       throw new IOException(
           flaw
               + "; "
@@ -132,7 +148,8 @@ final class Plan {
       throw new IOException(
           listing.folder().resolve(base.name())
               + " is damaged or unfinished; move it away to restore from an earlier backup");
-    } else if (complete) {
+    } else if (isComplete() || (breaksWith != null && losses.contains(untilMillis))) {
+      // No earlier time is sure to have the lost writes.
       return;
     }
     boolean lacksSome = breaksWith != null && breaksWith.cause() == Start.Cause.GAP;
@@ -149,12 +166,14 @@ final class Plan {
                   : "the archive has a gap there; ")
               + before(lacksSome ? allSitesMillis : oneSiteMillis)
               + later);
-    }
-    long lostMillis = first.start().lostMillis();
-    if (untilMillis == END && lostMillis >= listing.bases().getFirst().millis()) {
+    } else if (untilMillis == END && !losses.isEmpty()) {
       throw new IOException(
-          "the cluster lost saved writes and went on, so choose: --until %s has those writes, and --until %s has what came since"
-              .formatted(time(lostMillis), time(oneSiteMillis)));
+          "the cluster lost saved writes and went on, so choose: --until %s has those writes, and %s"
+              .formatted(
+                  losses.stream().map(at -> time(at).toString()).collect(joining(" or ")),
+                  oneSiteMillis > base.millis()
+                      ? "--until " + time(oneSiteMillis) + " has what came since"
+                      : "the backup " + base.name() + " has what came since"));
     }
   }
 
@@ -164,15 +183,26 @@ final class Plan {
         : "no moment since the backup " + base.name() + " can be restored";
   }
 
-  /** Whether the archive is known to have every site's writes up to the moment. */
-  boolean hasEverySite() {
-    return complete
-        || (untilMillis == END && oneSiteMillis - allSitesMillis <= ClusterClock.TOLERANCE_MILLIS);
+  /** Whether the pieces lack writes of a site that the cluster lists. */
+  List<String> warnings() {
+    return isComplete()
+            || (untilMillis == END
+                && oneSiteMillis - allSitesMillis <= ClusterClock.TOLERANCE_MILLIS)
+        ? List.of()
+        : List.of(
+            "A site%s was out of the archive's reach, and its writes%s may be missing."
+                .formatted(
+                    unheard.isEmpty() ? "" : " (" + Wording.some(unheard) + ")",
+                    since(allSitesMillis)));
   }
 
   /** The piece of the backup's start. */
   Piece first() {
     return Objects.requireNonNull(first);
+  }
+
+  static String since(long millis) {
+    return millis > 0 ? " since " + time(millis) : "";
   }
 
   static Instant time(long millis) {

@@ -22,7 +22,19 @@ public final class Heads {
   }
 
   public boolean hold(List<Position> changes) {
-    return changes.stream().allMatch(last -> last.usn() <= of(last.run()));
+    return lacking(changes).isEmpty();
+  }
+
+  /** Those of the changes that are not held. */
+  public List<Position> lacking(List<Position> changes) {
+    return changes.stream().filter(last -> last.usn() > of(last.run())).toList();
+  }
+
+  /** Those heads, each as far as it is held. */
+  public List<Position> limit(List<Position> heads) {
+    return heads.stream()
+        .map(head -> new Position(head.run(), Math.min(head.usn(), of(head.run()))))
+        .toList();
   }
 
   public void raise(List<Position> heads) {

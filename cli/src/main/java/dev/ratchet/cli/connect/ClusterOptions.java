@@ -19,6 +19,8 @@ import dev.ratchet.server.config.Setting;
 import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -150,6 +152,7 @@ public final class ClusterOptions {
     } else if (unattended && !command.mayBeUnattended()) {
       throw new ConfigException("--unattended is only for status, backup and archive; use --as");
     }
+    List<Member> given = urls.stream().map(url -> contact(checked(url))).toList();
     List<Member> contacts = new ArrayList<>();
     List<Member> peers = new ArrayList<>();
     Path secret = credentials;
@@ -184,7 +187,7 @@ public final class ClusterOptions {
       }
     }
     if (!urls.isEmpty()) {
-      contacts = urls.stream().map(ClusterOptions::contact).toList();
+      contacts = given;
     }
     Proof proof = proof(secret);
     client =
@@ -268,6 +271,21 @@ public final class ClusterOptions {
 
   public static String hostName() throws IOException {
     return Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).getFirst();
+  }
+
+  static String checked(String given) {
+    String url = given.strip();
+    try {
+      if (url.matches("https?://[^/]+/?(#.+)?") && new URI(url).getRawAuthority() != null) {
+        return url;
+      }
+    } catch (URISyntaxException e) {
+      // It is refused below.
+    }
+    throw new ConfigException(
+        "'"
+            + url
+            + "' is not an admin URL; give --url such as https://ldap1:7390,https://ldap2:7390");
   }
 
   private static Member contact(String url) {

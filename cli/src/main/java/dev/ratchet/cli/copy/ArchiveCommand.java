@@ -9,7 +9,6 @@ import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Values;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -75,8 +74,6 @@ public final class ArchiveCommand implements Callable<Integer> {
     Encryption encryption = recipients.encryption();
     if (encryption == null) {
       System.err.println("The archive is not encrypted; see --to.");
-    } else {
-      encryption.encrypted(_ -> {}).writeTo(OutputStream.nullOutputStream());
     }
     if (cluster.actsAsPerson()) {
       System.err.println(

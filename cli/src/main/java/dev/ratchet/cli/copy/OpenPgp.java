@@ -28,6 +28,7 @@ import org.bouncycastle.openpgp.PGPException;
 import org.bouncycastle.openpgp.PGPLiteralData;
 import org.bouncycastle.openpgp.PGPLiteralDataGenerator;
 import org.bouncycastle.openpgp.PGPPrivateKey;
+import org.bouncycastle.openpgp.PGPPublicKey;
 import org.bouncycastle.openpgp.PGPPublicKeyEncryptedData;
 import org.bouncycastle.openpgp.PGPSessionKey;
 import org.bouncycastle.openpgp.PGPSessionKeyEncryptedData;
@@ -81,24 +82,29 @@ final class OpenPgp {
     }
   }
 
+  /** The keys of these files that may encrypt today. */
+  static List<PGPPublicKey> recipients(List<Path> publicKeys) throws IOException {
+    List<PGPPublicKey> all = new ArrayList<>();
+    for (Path file : publicKeys) {
+      for (OpenPGPCertificate holder : read(file)) {
+        if (!all.addAll(
+            holder.getEncryptionKeys().stream().map(key -> key.getPGPPublicKey()).toList())) {
+          throw new IOException(
+              "the key " + holder.getKeyIdentifier() + " in " + file + " may not encrypt today");
+        }
+      }
+    }
+    return all;
+  }
+
   /** The content as a message that the secret key for any of these public ones opens. */
-  static Content encrypted(Content content, List<Path> publicKeys) throws IOException {
+  static Content encrypted(Content content, List<PGPPublicKey> recipients) {
     var generator =
         new PGPEncryptedDataGenerator(
             new JcePGPDataEncryptorBuilder(SymmetricKeyAlgorithmTags.AES_256)
                 .setWithIntegrityPacket(true));
-    for (Path file : publicKeys) {
-      for (OpenPGPCertificate holder : read(file)) {
-        List<OpenPGPCertificate.OpenPGPComponentKey> keys = holder.getEncryptionKeys();
-        if (keys.isEmpty()) {
-          throw new IOException(
-              "the key " + holder.getKeyIdentifier() + " in " + file + " may not encrypt today");
-        }
-        keys.forEach(key ->
-            generator.addMethod(
-                new BcPublicKeyKeyEncryptionMethodGenerator(key.getPGPPublicKey())));
-      }
-    }
+    recipients.forEach(
+        key -> generator.addMethod(new BcPublicKeyKeyEncryptionMethodGenerator(key)));
     return out -> {
       // Nothing is closed after a failure, since that would make a part look whole.
       try {

@@ -33,7 +33,7 @@ class OpenPgpTest {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     OpenPgp.encrypted(
             to -> to.write(content),
-            List.of(folder.resolve("first.pub"), folder.resolve("second.pub")))
+            OpenPgp.recipients(List.of(folder.resolve("first.pub"), folder.resolve("second.pub"))))
         .writeTo(out);
     message = out.toByteArray();
   }
@@ -55,7 +55,9 @@ class OpenPgpTest {
       strings = {"%s%s", "\uFEFF%s\r\n\uFEFF%s\r\n", "Days:\n%s\n\nNights, on-call:\n%s\n\n"})
   void everyKeyOfAFileCounts(String layout) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    OpenPgp.encrypted(to -> to.write(content), List.of(joined(layout, "first.pub", "second.pub")))
+    OpenPgp.encrypted(
+            to -> to.write(content),
+            OpenPgp.recipients(List.of(joined(layout, "first.pub", "second.pub"))))
         .writeTo(out);
     assertThat(decrypt(out.toByteArray(), "first")).isEqualTo(content);
     assertThat(decrypt(out.toByteArray(), "second")).isEqualTo(content);
@@ -71,7 +73,7 @@ class OpenPgpTest {
         kept < Files.size(folder.resolve("second.pub")) - lastLines;
         kept++) {
       Path file = joined("%s%." + kept + "s", "first.pub", "second.pub");
-      assertThatThrownBy(() -> OpenPgp.encrypted(_ -> {}, List.of(file)), "%d bytes", kept)
+      assertThatThrownBy(() -> OpenPgp.recipients(List.of(file)), "%d bytes", kept)
           .hasMessageContaining(file.toString());
     }
   }
@@ -80,8 +82,7 @@ class OpenPgpTest {
   void aBinaryKeyBesideAnArmouredOneIsNotLeftOutInSilence() throws IOException {
     Path file = Files.write(folder.resolve("mixed"), OpenPgp.newKey().toCertificate().getEncoded());
     Files.write(file, Files.readAllBytes(folder.resolve("first.pub")), StandardOpenOption.APPEND);
-    assertThatThrownBy(() -> OpenPgp.encrypted(_ -> {}, List.of(file)))
-        .hasMessageContaining("mixes");
+    assertThatThrownBy(() -> OpenPgp.recipients(List.of(file))).hasMessageContaining("mixes");
   }
 
   private Path joined(String layout, String one, String other) throws IOException {

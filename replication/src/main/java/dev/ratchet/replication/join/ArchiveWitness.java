@@ -24,6 +24,7 @@ public final class ArchiveWitness {
   private final Ledger ledger;
   private final long reopeningsAtStart;
   private @Nullable Testimony testimony;
+  private boolean heardOldFolder;
   private boolean overruled;
   private boolean passed;
 
@@ -47,12 +48,26 @@ public final class ArchiveWitness {
   /** An archive that has missed a restore or a reopen holds only what an operator has given up. */
   public void hear(Testimony heard) {
     // Safety rule: archive-is-heard.
-    if (self.beginEvent() && heard.run().equals(self.run())) {
-      testimony =
-          heard.timeline().isBefore(ledger)
-              ? new Testimony(heard.run(), heard.timeline(), List.of(), heard.pools())
-              : heard;
+    if (!self.beginEvent() || !heard.run().equals(self.run())) {
+      return;
     }
+    if (isTooOld(heard)) {
+      heardOldFolder = true;
+    } else if (testimony == null || heard.millis() >= testimony.millis()) {
+      // Of two archives, the one that is further behind does not count.
+      List<Position> unheld = heard.timeline().isBefore(ledger) ? List.of() : heard.unheld();
+      testimony =
+          new Testimony(heard.run(), heard.timeline(), unheld, heard.pools(), heard.millis());
+    }
+  }
+
+  /**
+   * A folder that ends before this disk last heard from the archive cannot tell what came after the
+   * disk. A mark from a clock that was ahead dates nothing.
+   */
+  private boolean isTooOld(Testimony heard) {
+    long mark = ArchiveMark.IN_STEP.in(ledger);
+    return heard.millis() == 0 || (heard.millis() < mark && mark <= self.clock().latestMillis());
   }
 
   /** Whether a gate that has heard no running server must stay closed. */
@@ -113,11 +128,12 @@ public final class ArchiveWitness {
   String nextStep(List<String> silent) {
     String others = String.join(", ", silent);
     if (testimony == null) {
-      return "No server that answers has kept running, so only the archive can tell a power cut from a restore of every disk. Start or reconnect the archive"
+      return (heardOldFolder ? "The archive's folder is empty, or older than this disk. " : "")
+          + "No server that answers has kept running, so only the archive can tell a power cut from a restore of every disk. Start or reconnect the archive"
           + (silent.isEmpty() ? "" : ", or any of " + others + " that has kept running")
-          + ". The archive needs the current cluster secret. To serve what the disks hold now, run: ratchet reopen";
+          + ". The archive needs its own folder, and the current cluster secret. To serve what the disks hold now, run: ratchet reopen";
     }
-    return "The archive has saved writes that every server in its reach lacks, as after a restore of all disks, so deleted users may be back. "
+    return "The archive has saved writes that this server lacks, and gets from no other, as after a restore of all disks, so deleted users may be back. "
         + (silent.isEmpty()
             ? ""
             : "If any of " + others + " may have them, start or reconnect it. ")

@@ -15,10 +15,12 @@ import java.util.Set;
  * What an archive tells one run that waits at its gate.
  *
  * @param timeline the archive's
- * @param unheld those of the archive's heads that it found on no server
+ * @param unheld the changes that the run lacks, and must have to open
  * @param pools all that the archive has seen claimed
+ * @param millis the latest time in its folder, or 0 if that is empty
  */
-public record Testimony(RunId run, Timeline timeline, List<Position> unheld, BitSet pools) {
+public record Testimony(
+    RunId run, Timeline timeline, List<Position> unheld, BitSet pools, long millis) {
   /**
    * How one server compares with an archive's heads.
    *
@@ -38,27 +40,36 @@ public record Testimony(RunId run, Timeline timeline, List<Position> unheld, Bit
     }
   }
 
-  /** Only answers that were given after that run began can speak for it. */
-  public static Testimony of(
-      Holding waiting, Collection<Holding> answers, Timeline timeline, BitSet pools) {
+  /**
+   * A run must have what no server was found to hold, and what its own server has held before. Only
+   * answers that were given after that run began can speak for it.
+   */
+  public static List<Position> unheld(
+      Holding waiting, Collection<Holding> answers, Collection<Position> heldBefore) {
     // Safety rule: archive-is-heard.
     Set<Position> unheld = new HashSet<>(waiting.lacking);
     for (Holding other : answers) {
       if (other.timeline.equals(waiting.timeline)) {
-        unheld.retainAll(other.serves ? Set.of() : new HashSet<>(other.lacking));
+        unheld.retainAll(new HashSet<>(other.lacking));
       }
     }
-    return new Testimony(waiting.run, timeline, List.copyOf(unheld), pools);
+    unheld.addAll(heldBefore);
+    return waiting.lacking.stream().filter(unheld::contains).distinct().toList();
   }
 
+  /** An archive of format 6 sends no time, and a server of that format reads none. */
   public static Testimony read(ByteReader in) {
     return new Testimony(
-        RunId.read(in), Timeline.read(in), in.list(Position::read), BitSet.valueOf(in.bytes()));
+        RunId.read(in),
+        Timeline.read(in),
+        in.list(Position::read),
+        BitSet.valueOf(in.bytes()),
+        in.hasMore() ? in.varLong() : Long.MAX_VALUE);
   }
 
   public void write(ByteWriter out) {
     run.write(out);
     timeline.write(out);
-    out.list(unheld, Position::write).bytes(pools.toByteArray());
+    out.list(unheld, Position::write).bytes(pools.toByteArray()).varLong(millis);
   }
 }

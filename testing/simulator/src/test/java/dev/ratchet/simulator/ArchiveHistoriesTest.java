@@ -192,7 +192,7 @@ class ArchiveHistoriesTest {
   }
 
   @Test
-  void aSiteThatIsCutOffOpensOnTheWordThatAnotherServes() {
+  void aSiteThatServesWithoutAWriteDoesNotSpeakForOneThatStartsWithoutIt() {
     begin(9, 3);
     story.network("ADG BEH CFI");
     story.seconds(8);
@@ -201,7 +201,46 @@ class ArchiveHistoriesTest {
 
     cutPower(story.cluster.site("site0"));
 
-    story.until(story.server("A")::serving);
+    requireClosed(story.cluster.site("site0"));
+    story.cluster.site("site2").forEach(Machine::start);
+    awaitAll();
+  }
+
+  @Test
+  void aRestoredSiteThatIsCutOffStaysClosedUntilItHasBackWhatAnotherHolds() {
+    begin(4, 2);
+    Map<Machine, DiskImage> disks = snapshots();
+    disks.keySet().retainAll(story.cluster.site("site0"));
+    Fact write = saveAndArchive("A");
+    story.network("AC BD");
+
+    restore(disks);
+
+    requireClosed(story.cluster.site("site0"));
+    story.cluster.heal();
+    awaitAll();
+    assertThat(story.shows("A", write)).isTrue();
+  }
+
+  @Test
+  void anEmptyOrOlderFolderOpensNoDisk() {
+    story = Story.inSites(3, 1);
+    archive = new SimArchive(story.cluster.world);
+    SimArchive.Folder empty = archive.snapshot();
+    story.seconds(3);
+    story.settle();
+    SimArchive.Folder older = archive.snapshot();
+    story.seconds(2);
+    archive.reportTo(story.server("A"));
+    story.settle();
+    restoreAllAfterAWrite();
+
+    for (SimArchive.Folder folder : List.of(empty, older)) {
+      archive.revert(folder);
+      cutPower(all());
+      requireClosed();
+      assertThat(story.status("A").nextStep()).contains("folder is empty, or older");
+    }
   }
 
   @Test
@@ -240,6 +279,7 @@ class ArchiveHistoriesTest {
   void aServerOfAWholeRestoreDoesNotSpeakForTheOldDisks() {
     begin(5, 1);
     Map<Machine, DiskImage> disks = snapshots();
+    archive.cutOffFrom(all().subList(0, 4));
     saveAndArchive("A");
     DiskImage backup = story.snapshot("E");
     disks.remove(story.server("E"));
@@ -248,6 +288,7 @@ class ArchiveHistoriesTest {
     restore(disks);
     story.server("E").restoreWhole(backup, story.cluster.world.random);
     story.server("E").start();
+    archive.cutOffFrom(List.of());
 
     requireClosed();
   }
@@ -274,8 +315,12 @@ class ArchiveHistoriesTest {
   }
 
   private void requireClosed() {
+    requireClosed(all());
+  }
+
+  private void requireClosed(List<Machine> machines) {
     story.seconds(12);
-    CopiesProveNothing.requireClosed(all());
+    CopiesProveNothing.requireClosed(machines);
   }
 
   private void awaitAll() {

@@ -26,6 +26,16 @@ class BrokenArchiveRulesTest extends BrokenRules {
             RESTORE,
             new Patch("ArchiveWitness", "testimony == null || showsLoss()", "testimony == null")),
         rule(
+            "or what one of them has held before",
+            CopiesProveNothing.NAME,
+            "ArchiveHistoriesTest.aRestoredSiteThatIsCutOffStaysClosedUntilItHasBackWhatAnotherHolds",
+            new Patch("Testimony", "unheld.addAll(heldBefore);", "")),
+        rule(
+            "or if its folder is older than their disks",
+            CopiesProveNothing.NAME,
+            "ArchiveHistoriesTest.anEmptyOrOlderFolderOpensNoDisk",
+            new Patch("ArchiveWitness", "if (isTooOld(heard))", "if (false)")),
+        rule(
             "only servers of one history speak for each other",
             CopiesProveNothing.NAME,
             "ArchiveHistoriesTest.aServerOfAWholeRestoreDoesNotSpeakForTheOldDisks",

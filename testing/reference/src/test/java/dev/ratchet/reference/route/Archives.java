@@ -87,29 +87,31 @@ public final class Archives implements Route {
   private void write(Path folder, long now) throws IOException {
     try (ArchiveFolder files = new ArchiveFolder(folder.resolve("files"), null, 3)) {
       Recording recording = new Recording(files);
-      recording.beginAnew(
-          Start.Cause.NEW_TIMELINE,
-          new Standing(
-              "model",
-              new Timeline(0, 0),
-              RunId.IMPORT,
-              1,
-              List.of(),
-              List.of(),
-              new BitSet(),
-              false));
+      var _ =
+          recording.beginAnew(
+              Start.Cause.NEW_TIMELINE,
+              new Standing(
+                  "model",
+                  new Timeline(0, 0),
+                  RunId.IMPORT,
+                  1,
+                  List.of(),
+                  List.of(),
+                  new BitSet(),
+                  false));
       var _ = recording.finish(files.addBackup(1, 1, out -> backUp(folder.resolve("first"), out)));
       List<Reading> all = new ArrayList<>(readings);
       servers.forEach(server -> all.add(new Reading(server, server.core().journal().size(), now)));
       for (Reading each : all) {
         List<Change> changes = chained(each);
         if (!changes.isEmpty()) {
-          var _ = recording.take(recording.line(), new PlainChanges(changes), each.millis);
+          recording.hear(recording.line(), recording.millis(), each.millis);
+          var _ = recording.take(recording.line(), new PlainChanges(changes));
           recording.seal();
         }
       }
-      recording.reached(
-          recording.line(), SITE, new News.Goal(0, now, true, List.of(SITE), false), now);
+      recording.hear(recording.line(), recording.millis(), now);
+      recording.reached(recording.line(), SITE, new News.Goal(0, now, true, List.of(SITE), false));
       recording.seal();
     }
   }

@@ -8,6 +8,7 @@ import dev.ratchet.replication.join.Testimony;
 import dev.ratchet.replication.ledger.ArchiveMark;
 import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.record.Position;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,12 +24,13 @@ public final class SimArchive implements Observer {
   private static final long PERIOD = 800 * MILLISECOND;
 
   /** Its folder at one time. */
-  public record Folder(Timeline timeline, List<Position> heads, BitSet pools) {
+  public record Folder(Timeline timeline, List<Position> heads, BitSet pools, long millis) {
     private static Folder of(Replica source) {
       return new Folder(
           Timeline.of(source.ledger()),
           source.vector().headsSince(0),
-          source.ledger().claims().takenAndNext(0, List.of()));
+          source.ledger().claims().takenAndNext(0, List.of()),
+          source.timeMillis());
     }
 
     private Folder and(Folder more) {
@@ -38,7 +40,7 @@ public final class SimArchive implements Observer {
       }
       BitSet both = (BitSet) pools.clone();
       both.or(more.pools);
-      return new Folder(timeline, List.copyOf(all.values()), both);
+      return new Folder(timeline, List.copyOf(all.values()), both, Math.max(millis, more.millis));
     }
   }
 
@@ -47,7 +49,11 @@ public final class SimArchive implements Observer {
 
   private final World world;
   private final Map<Machine, Reading> readings = new LinkedHashMap<>();
-  private Folder folder = new Folder(new Timeline(0, 0), List.of(), new BitSet());
+
+  /** What each server has given it. */
+  private final Map<Machine, List<Position>> shown = new LinkedHashMap<>();
+
+  private Folder folder = new Folder(new Timeline(0, 0), List.of(), new BitSet(), 0);
   private Set<Machine> outOfReach = Set.of();
   private boolean running = true;
 
@@ -67,6 +73,11 @@ public final class SimArchive implements Observer {
     outOfReach = Set.copyOf(machines);
   }
 
+  /** Tells the cluster how far it has got. */
+  public void reportTo(Machine machine) {
+    machine.post(new Input.Archived(folder.millis));
+  }
+
   public Folder snapshot() {
     return folder;
   }
@@ -74,6 +85,7 @@ public final class SimArchive implements Observer {
   public void revert(Folder earlier) {
     world.tell("", "the archive is reverted");
     folder = earlier;
+    shown.clear();
     readings.clear();
   }
 
@@ -82,6 +94,7 @@ public final class SimArchive implements Observer {
   public void settled(List<Machine> machines) {
     if (reach(machines.getFirst()) instanceof Replica source) {
       folder = Folder.of(source);
+      shown.clear();
       readings.clear();
     }
   }
@@ -97,16 +110,21 @@ public final class SimArchive implements Observer {
         read(machine, core);
       }
     }
+    List<Position> asked = new ArrayList<>(folder.heads);
+    shown.values().forEach(asked::addAll);
     for (Machine machine : world.machines()) {
       if (reach(machine) instanceof Replica core) {
-        answers.put(machine, core.archive().compare(folder.heads));
+        answers.put(machine, core.archive().compare(asked));
       }
     }
     answers.forEach((machine, holding) -> {
       if (holding.waits()) {
+        List<Position> unheld =
+            Testimony.unheld(holding, answers.values(), shown.getOrDefault(machine, List.of()));
         machine.post(
             new Input.Testified(
-                Testimony.of(holding, answers.values(), folder.timeline, folder.pools)));
+                new Testimony(
+                    holding.run(), folder.timeline, unheld, folder.pools, folder.millis)));
       }
     });
     world.scheduler.after(PERIOD, this::turn);
@@ -116,10 +134,15 @@ public final class SimArchive implements Observer {
     if (readings.remove(machine) instanceof Reading last
         && last.source.equals(core)
         && core.status().confirmedUsn() >= last.usn) {
-      folder =
-          last.content.timeline.equals(folder.timeline) ? folder.and(last.content) : last.content;
+      if (last.content.timeline.equals(folder.timeline)) {
+        folder = folder.and(last.content);
+      } else {
+        folder = last.content;
+        shown.clear();
+      }
+      shown.put(machine, last.content.heads);
       if (!ArchiveMark.showsWitness(core.ledger())) {
-        machine.post(new Input.Archived(core.timeMillis()));
+        reportTo(machine);
       }
     }
     if (core.isPastGate() && !machine.runsUnderOldToken()) {
