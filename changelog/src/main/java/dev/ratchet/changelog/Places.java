@@ -266,7 +266,7 @@ final class Places {
                   event -> {
                     if (event.kind() != Event.Kind.MODIFY
                         && event.kind() != Event.Kind.MEMBERSHIP) {
-                      events.add(event);
+                      events.add(event.with(List.of()));
                     }
                   });
           events.sort(Comparator.comparing(Event::stamp));

@@ -155,7 +155,7 @@ final class ChangeEvents {
       if (!isBookkeeping(type) && !goesWithPassword) {
         kept.add(
             ReadAccess.secret(type)
-                ? new ValueChange(attribute, Form.SECRET, lineageOf(attribute), List.of())
+                ? new ValueChange(attribute, Form.SECRET, aboutSecret(change), List.of())
                 : detailed(
                     asWritten(type, change), unchanged.get(attribute), places.get(attribute)));
       }
@@ -216,9 +216,11 @@ final class ChangeEvents {
             place));
   }
 
-  private List<byte[]> lineageOf(String attribute) {
-    return attribute.equals(Types.USER_PASSWORD.name())
-            && provenance.kept().passwords() instanceof PasswordLineage lineage
+  private List<byte[]> aboutSecret(ValueChange change) {
+    if (!change.attribute().equals(Types.USER_PASSWORD.name())) {
+      return List.of(change.emptiness());
+    }
+    return provenance.kept().passwords() instanceof PasswordLineage lineage
         ? List.of(lineage.encode())
         : List.of();
   }

@@ -44,6 +44,10 @@ public record Event(
 
   private static final List<Kind> KINDS = List.of(Kind.values());
 
+  public Event with(List<ValueChange> others) {
+    return new Event(entry, stamp, author, server, kind, oldName, newName, others);
+  }
+
   /** Reads what {@link #writeBody} wrote. */
   static Event readBody(long entry, RunId origin, long originUsn, ByteReader in) {
     long time = in.varLong();

@@ -4,6 +4,7 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Stamp;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ public record ValueChange(
   private static final int PLAIN = 8;
 
   private static final int DETAILED = 16;
+
+  private static final int FOUND_NONE = 1;
+  private static final int LEFT_NONE = 2;
 
   public ValueChange(String attribute, Form form, List<byte[]> before, List<byte[]> after) {
     this(attribute, form, before, after, null);
@@ -44,7 +48,7 @@ public record ValueChange(
     REPLACED_UNKNOWN,
     /**
      * The lists have no values. For userPassword, the first may have an encoded {@code
-     * PasswordLineage}.
+     * PasswordLineage}, and for any other its {@link #emptiness}.
      */
     SECRET,
     /**
@@ -61,6 +65,27 @@ public record ValueChange(
 
   public List<byte[]> removedAgain() {
     return detail == null ? List.of() : detail.removedAgain;
+  }
+
+  /** Whether it found no secret. False also if its server or its keeper did not say. */
+  public boolean foundNoSecret() {
+    return form == Form.SECRET && before.size() == 1 && (before.getFirst()[0] & FOUND_NONE) != 0;
+  }
+
+  /** The same for what it left. */
+  public boolean leftNoSecret() {
+    return form == Form.SECRET && before.size() == 1 && (before.getFirst()[0] & LEFT_NONE) != 0;
+  }
+
+  /** All that is kept of a change to a secret other than userPassword. */
+  byte[] emptiness() {
+    boolean foundNone = form == Form.REPLACED && before.isEmpty();
+    boolean leftNone = form != Form.EDITED && after.isEmpty();
+    return new byte[] {(byte) ((foundNone ? FOUND_NONE : 0) | (leftNone ? LEFT_NONE : 0))};
+  }
+
+  public ValueChange map(UnaryOperator<List<byte[]>> lists) {
+    return new ValueChange(attribute, form, lists.apply(before), lists.apply(after), detail);
   }
 
   static ValueChange read(ByteReader in) {

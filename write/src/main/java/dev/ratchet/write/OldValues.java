@@ -89,8 +89,9 @@ final class OldValues {
   }
 
   private Prior replaced(int position, Edit.Replace edit, Entry before) {
-    if (!reads.stamping().secret().test(before.schema().attr(edit.attribute()).type())) {
-      List<byte[]> old = stored(before, edit.attribute());
+    List<byte[]> old = stored(before, edit.attribute());
+    if (old.isEmpty()
+        || !reads.stamping().secret().test(before.schema().attr(edit.attribute()).type())) {
       long bytes = 0;
       for (byte[] value : old) {
         bytes += value.length + 1;

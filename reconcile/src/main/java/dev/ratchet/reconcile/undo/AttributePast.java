@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class AttributePast {
   private record Said(byte[] value, byte @Nullable [] found, byte @Nullable [] left) {}
 
   private final Meanings meanings;
+  private final Function<Word, List<byte[]>> absent;
   private final boolean mayLackChanges;
   private final Map<Object, Cell> cells = new LinkedHashMap<>();
 
@@ -48,19 +50,25 @@ final class AttributePast {
   private @Nullable String doubt;
   private @Nullable Event overruledBy;
 
-  private AttributePast(Meanings meanings, boolean mayLackChanges) {
+  private AttributePast(
+      Meanings meanings, Function<Word, List<byte[]>> absent, boolean mayLackChanges) {
+    this.absent = absent;
     this.meanings = meanings;
     this.mayLackChanges = mayLackChanges;
   }
 
   /** The words come in the order of their changes. Rivals may merge in another, by their edits. */
-  static AttributePast of(List<Word> words, Meanings meanings, boolean mayLackChanges) {
-    AttributePast past = new AttributePast(meanings, mayLackChanges);
+  static AttributePast of(
+      List<Word> words,
+      Meanings meanings,
+      Function<Word, List<byte[]>> absent,
+      boolean mayLackChanges) {
+    AttributePast past = new AttributePast(meanings, absent, mayLackChanges);
     words.forEach(past::take);
     if (past.hasBreak
         && past.isOrderKnown
         && words.stream().anyMatch(word -> !word.place().equals(word.event().stamp()))) {
-      past = new AttributePast(meanings, mayLackChanges);
+      past = new AttributePast(meanings, absent, mayLackChanges);
       MergeOrder order = new MergeOrder(words, meanings);
       for (Word word : order.words()) {
         past.take(word);
@@ -241,6 +249,13 @@ final class AttributePast {
       write(said, false, set);
       if (change.form() == Form.RELISTED) {
         afterUnlisted(set);
+      }
+    }
+    for (byte[] member : AbsentMembers.isReplace(change) ? absent.apply(word) : List.<byte[]>of()) {
+      if (meanings.of(member) instanceof Object meaning && !said.containsKey(meaning)) {
+        cells
+            .computeIfAbsent(meaning, _ -> new Cell(meaning, member, true, true))
+            .missedBy(word.event().stamp());
       }
     }
     followName(word);

@@ -4,35 +4,34 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.EventText;
 import dev.ratchet.history.History;
-import dev.ratchet.history.Query;
-import dev.ratchet.history.ValueChange;
 import dev.ratchet.reconcile.api.Undoing;
 import dev.ratchet.reconcile.api.Undoing.Line;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.security.policy.Configuration;
-import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.write.request.JointPart;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * One run of {@code ratchet undo}. It marks the changes as void, settles all names and numbers, and
- * then gives each entry its other values. A dry run takes the same way.
+ * then gives each entry its other values. It ends only once no change has arrived that crosses its
+ * writes. A dry run takes the same way.
  */
 public final class AuthorUndo {
-  /** How often it goes back to a group whose members someone has replaced meanwhile. */
-  private static final int RETURNS_TO_A_GROUP = 4;
+  /** How often it goes through entries, while others' changes outdate its work. */
+  private static final int PASSES = 5;
 
   private final Undoing.Request request;
   private final Directory directory;
@@ -75,7 +74,48 @@ public final class AuthorUndo {
    * @param heardEverySite whether the history has all that was saved before the run
    */
   public void run(boolean heardEverySite, Consumer<Line> listener) {
-    Report report = new Report(directory, listener);
+    Sites sites = new Sites(heardEverySite, hearsEverySite, listener);
+    Report report = new Report(directory, listener, sites::hear);
+    Arrivals arrivals = new Arrivals(history);
+    UndoRun run = begin(sites, report);
+    LongPredicate isDue = _ -> true;
+    for (int pass = 1; ; pass++) {
+      goThrough(isDue, run, report);
+      if (request.dryRun()) {
+        return;
+      }
+      sites.hear();
+      Set<Long> crossed = new TreeSet<>();
+      boolean[] hasGrown = {false};
+      UndoRun last = run;
+      if (!arrivals.forEachNew(
+          event -> {
+            hasGrown[0] |= changesWhatIsVoid(event);
+            if (mayHaveCrossed(event, last)) {
+              crossed.add(event.entry());
+            }
+          })) {
+        report.problem("The history lacks changes that were made meanwhile. Run this again.");
+      }
+      if (!hasGrown[0] && crossed.isEmpty()) {
+        return;
+      } else if (pass == PASSES) {
+        report.problem(
+            hasGrown[0]
+                ? request.by()
+                    + " goes on writing, or other undos keep starting. Stop that, and run this again."
+                : "Others keep changing the same entries. Run this again.");
+        return;
+      }
+      report = report.withoutLeft();
+      run.written().clear();
+      run = hasGrown[0] ? begin(sites, report) : run;
+      isDue = hasGrown[0] ? _ -> true : crossed::contains;
+    }
+  }
+
+  /** Finds the changes, and marks them as void. */
+  private UndoRun begin(Sites sites, Report report) {
     long startMillis = writes.security().timeMillis();
     Set<AttributeType> unique = new Configuration(directory).uniqueTypes();
     UndoScope scope = new UndoScope(span, history, directory, unique, attributes, report::progress);
@@ -90,32 +130,46 @@ public final class AuthorUndo {
             writes,
             request.dryRun(),
             request.liftBars(),
-            heardEverySite,
+            sites,
+            ConcurrentHashMap.newKeySet(),
             startMillis);
     if (run.attempt(run::mark) instanceof String problem) {
       report.problem(
           "The changes were not marked as void: " + problem + ". Run the command again.");
     }
-    PlaceUndo places = new PlaceUndo(run, report, hearsEverySite);
-    places.carryOut();
-    long[] due = LongStream.of(scope.entries()).filter(places::isOpen).toArray();
-    for (int pass = 0; due.length > 0 && pass <= RETURNS_TO_A_GROUP; pass++) {
-      Map<Long, Integer> groups = new ConcurrentSkipListMap<>();
-      boolean isFirst = pass == 0;
-      report.inWaves(
-          "Gone through the values of",
-          due,
-          id -> giveValues(id, run, places, groups),
-          lines ->
-              lines.stream()
-                  .filter(line -> isFirst || line.kind() != Undoing.Kind.LEFT)
-                  .forEach(listener));
-      due = replacedMeanwhile(groups, run);
-    }
-    for (long group : due) {
-      report.problem(
-          places.dnOf(group), "others keep replacing its members; run the command again");
-    }
+    return run;
+  }
+
+  /** The groups of undeleted entries come first, since those may have to leave them. */
+  private void goThrough(LongPredicate isDue, UndoRun run, Report report) {
+    PlaceUndo places = new PlaceUndo(run, report);
+    places.carryOut(isDue);
+    long[] due = LongStream.of(run.scope().entries()).filter(isDue.and(places::isOpen)).toArray();
+    LongPredicate isFirst = run.scope()::isGroupOfDeleted;
+    report.inWaves(
+        "Gone through the values of",
+        LongStream.concat(
+                LongStream.of(due).filter(isFirst), LongStream.of(due).filter(isFirst.negate()))
+            .toArray(),
+        id -> giveValues(id, run, places),
+        lines -> lines.forEach(report.listener()));
+  }
+
+  private boolean changesWhatIsVoid(Event event) {
+    return event.kind() == Event.Kind.UNDO
+        ? !event.author().command().subject().equals(span.subject())
+        : span.covers(event) && !UndoSpan.isOfUndo(event);
+  }
+
+  /** Whether someone may have made it without seeing the undo's write, or the other way round. */
+  private static boolean mayHaveCrossed(Event event, UndoRun run) {
+    return event.kind() != Event.Kind.MEMBERSHIP
+        && !event.author().isServer()
+        && !UndoSpan.isOfUndo(event)
+        && (run.written().contains(event.entry())
+            || (run.scope().isGroupOfDeleted(event.entry())
+                && !run.written().isEmpty()
+                && event.values().stream().anyMatch(AbsentMembers::isReplace)));
   }
 
   /** Those whose values it has found to bear on its work so far. For the thread of the run. */
@@ -123,42 +177,7 @@ public final class AuthorUndo {
     return attributes;
   }
 
-  /** A replace stamps none of the members that it keeps, so its version cannot protect those. */
-  private long[] replacedMeanwhile(Map<Long, Integer> groups, UndoRun run) {
-    if (!groups.isEmpty()) {
-      history.catchUp();
-    }
-    return groups.keySet().stream()
-        .filter(id -> {
-          List<Event> events = new ArrayList<>();
-          var _ =
-              history.forEach(
-                  new Query(id, null, run.scope().sinceMillis, Long.MAX_VALUE, ""),
-                  event -> {
-                    if (replacesMembers(event, run)) {
-                      events.add(event);
-                    }
-                  });
-          return events.size() > groups.getOrDefault(id, 0);
-        })
-        .mapToLong(Long::longValue)
-        .toArray();
-  }
-
-  private static boolean replacesMembers(Event event, UndoRun run) {
-    return event.stamp().timeMillis() >= run.scope().sinceMillis
-        && !run.scope().voids.test(event)
-        && event.values().stream()
-            .anyMatch(change ->
-                change.form() != ValueChange.Form.EDITED
-                    && MemberKind.of(change.attribute()) != null);
-  }
-
-  /**
-   * {@code groups} gets each group whose members it writes, with the number of replaces that it
-   * knew.
-   */
-  private List<Line> giveValues(long id, UndoRun run, PlaceUndo places, Map<Long, Integer> groups) {
+  private List<Line> giveValues(long id, UndoRun run, PlaceUndo places) {
     List<Line> lines = new ArrayList<>(1);
     BiConsumer<Undoing.Kind, String> say =
         (kind, text) -> lines.add(new Line(kind, places.dnOf(id).toString(), text));
@@ -166,21 +185,15 @@ public final class AuthorUndo {
         run.attempt(() -> {
           Subject subject = run.read(id);
           if (!places.isLive(id)) {
-            if (subject.fate() == JointPart.Fate.STAYS && isDeletedByOthers(subject)) {
+            if (subject.fate() == JointPart.Fate.STAYS
+                && subject.past().isConcerned()
+                && isDeletedByOthers(subject)) {
               say.accept(Undoing.Kind.LEFT, "left it, since someone else has deleted it");
             }
             return;
           }
           EntryEdits edits = planValues(subject, run, places);
           run.edit(subject, edits);
-          if (!edits.memberParts.isEmpty() && !run.dryRun()) {
-            groups.put(
-                id,
-                (int)
-                    subject.past().events.all().stream()
-                        .filter(event -> replacesMembers(event, run))
-                        .count());
-          }
           Stream.of(edits.description(places.written(id)))
               .filter(text -> !text.isEmpty())
               .forEach(text -> say.accept(Undoing.Kind.UNDONE, text));

@@ -37,6 +37,9 @@ final class Cell {
   /** Whether it was the notice that a membership has ended. */
   boolean isByEnd;
 
+  /** Whether a replace would have taken it out, but for a void delete of its entry. */
+  boolean isMissed;
+
   /** The highest version of those changes. */
   long voidVersion;
 
@@ -75,6 +78,14 @@ final class Cell {
     byVoid = present;
     voidVersion = Math.max(voidVersion, stamp.version());
     removal = removal == null && !present ? stamp : removal;
+  }
+
+  void missedBy(Stamp replace) {
+    isWanted = false;
+    isDue = true;
+    isSet = true;
+    isMissed = true;
+    voidVersion = Math.max(voidVersion, replace.version());
   }
 
   /** Null for a removal. */

@@ -6,6 +6,7 @@ import dev.ratchet.history.ValueChange;
 import dev.ratchet.history.ValueChange.Form;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Name;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,8 @@ final class EntryPast {
   private final Set<Long> versions = new HashSet<>(0);
   private final Directory directory;
   private final Lapses lapses;
+  private final Set<Event> concerned = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Function<Word, List<byte[]>> absent;
   private @Nullable Name name;
 
   /** Whether a void change has had the last word on the name, and whether the undo bears on any. */
@@ -50,12 +54,13 @@ final class EntryPast {
     this.events = events;
     this.directory = directory;
     lapses = new Lapses(directory);
+    absent = scope.absent.of(entry);
     life = new Life(events, scope.uses.lastOf(entry));
-    Set<Event> concerned = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Event event : events.all()) {
       if (event.kind() != Event.Kind.MEMBERSHIP && scope.concerns(event, events.isVoid(event))) {
         concerned.add(event);
-        attributesOf(event).forEach(attribute -> words.putIfAbsent(attribute, new ArrayList<>(2)));
+        attributesOf(event, directory.schema())
+            .forEach(attribute -> words.putIfAbsent(attribute, new ArrayList<>(2)));
       }
     }
     for (Event event : events.all()) {
@@ -69,7 +74,7 @@ final class EntryPast {
    * A rename may have been the only reason to keep a value that it found, and an end may have taken
    * a member out.
    */
-  private Stream<String> attributesOf(Event event) {
+  static Stream<String> attributesOf(Event event, Schema schema) {
     return Stream.concat(
         Stream.concat(
             event.values().stream().map(ValueChange::attribute),
@@ -77,7 +82,7 @@ final class EntryPast {
                 .flatMap(_ -> MemberKind.OF_ENTRIES.stream().map(MemberKind::attribute))),
         Stream.ofNullable(event.newName())
             .flatMap(given -> Rdn.of(given.rdn()).avas().stream())
-            .map(ava -> directory.schema().type(ava.type().name()).name()));
+            .map(ava -> schema.type(ava.type().name()).name()));
   }
 
   private void take(Event event, boolean isConcerned, long sinceMillis) {
@@ -163,6 +168,10 @@ final class EntryPast {
     return new Meanings(directory.schema().attr(attribute).type(), directory);
   }
 
+  boolean isConcerned() {
+    return !concerned.isEmpty();
+  }
+
   Map<String, List<Word>> words() {
     return words;
   }
@@ -174,7 +183,10 @@ final class EntryPast {
             attribute,
             _ ->
                 AttributePast.of(
-                    all, meanings(attribute), events.mayLackChangesAfter(all.getFirst().event())))
+                    all,
+                    meanings(attribute),
+                    absent,
+                    events.mayLackChangesAfter(all.getFirst().event())))
         : null;
   }
 

@@ -2,6 +2,7 @@ package dev.ratchet.reconcile.undo;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.BoundName;
+import dev.ratchet.directory.entry.EndedMembers;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.History;
@@ -11,7 +12,9 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.change.Author;
+import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Name;
+import dev.ratchet.store.Ids;
 import dev.ratchet.write.request.ValueList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -59,6 +63,13 @@ final class EntryUses {
   private final VoidChanges voids;
   private final Map<Long, Birth> births = new HashMap<>();
   private final Map<ByteBuffer, List<Long>> byUid = new HashMap<>();
+
+  /** By uid, the entries that void changes have taken it from. */
+  private final Map<ByteBuffer, List<Long>> formerHolders = new HashMap<>();
+
+  /** The entries that have a void birth, as an end names them. */
+  private final Map<UUID, Long> byUuid = new HashMap<>();
+
   private final Map<Long, Use> uses = new ConcurrentHashMap<>();
   private final Set<Long> reached = new HashSet<>();
   private long sinceMillis;
@@ -81,13 +92,26 @@ final class EntryUses {
           id,
           new Birth(event.stamp(), new long[0], List.of()),
           (one, other) -> one.stamp.beats(other.stamp) ? other : one);
-      uids = directory.get(id) instanceof Entry live ? live.values(Types.UID.attr()) : uids;
+    }
+    List<byte[]> lost = valuesOf(event, Types.UID, ValueChange::before);
+    if (Life.isOf(event) && Subject.evenIfDeleted(directory, id) instanceof Entry entry) {
+      if (event.kind() == Event.Kind.DELETE) {
+        lost = entry.values(Types.UID.attr());
+      } else {
+        byUuid.put(entry.uuid(), id);
+        uids = event.kind() == Event.Kind.ADD ? uids : entry.values(Types.UID.attr());
+      }
     }
     if (births.containsKey(id)) {
       sinceMillis = Math.min(sinceMillis, event.stamp().timeMillis());
     }
+    list(id, uids, byUid);
+    list(id, lost, formerHolders);
+  }
+
+  private static void list(long id, List<byte[]> uids, Map<ByteBuffer, List<Long>> lists) {
     for (byte[] uid : uids) {
-      byUid.computeIfAbsent(ValueList.normal(MEMBER_UID, uid), _ -> new ArrayList<>(1)).add(id);
+      lists.computeIfAbsent(ValueList.normal(MEMBER_UID, uid), _ -> new ArrayList<>(1)).add(id);
     }
   }
 
@@ -124,7 +148,8 @@ final class EntryUses {
           if (births.containsKey(event.entry())) {
             used.add(event.entry());
           }
-          LongStream.concat(namedBy(event), withUids(uidsGivenBy(event)))
+          Stream.of(namedBy(event), withUids(uidsGivenBy(event)), keptUnlisted(event))
+              .flatMapToLong(ids -> ids)
               .filter(id -> births.get(id) instanceof Birth birth && !isOlder(event, birth, id))
               .forEach(id -> {
                 note(id, new Use(event));
@@ -134,6 +159,32 @@ final class EntryUses {
     keepWhatAddsName(new ArrayDeque<>(used));
     used.addAll(uses.keySet());
     return used;
+  }
+
+  /** A replace of very many members does not say whom it kept, so each one that is left counts. */
+  private LongStream keptUnlisted(Event event) {
+    return event.values().stream()
+        .filter(change -> change.form() == ValueChange.Form.RELISTED)
+        .flatMap(change -> Stream.ofNullable(MemberKind.of(change.attribute())))
+        .flatMapToLong(kind ->
+            Subject.evenIfDeleted(directory, event.entry()) instanceof Entry group
+                ? membersOf(group, kind)
+                : LongStream.empty());
+  }
+
+  private LongStream membersOf(Entry group, MemberKind kind) {
+    if (!kind.namesEntries()) {
+      return withUids(
+          group.namedMembers(kind).stream()
+              .map(uid -> ValueList.normal(MEMBER_UID, uid))
+              .filter(uid -> !standsForOlder(uid))
+              .toList());
+    }
+    return births.keySet().stream()
+        .mapToLong(Long::longValue)
+        .filter(id ->
+            Subject.evenIfDeleted(directory, id) instanceof Entry member
+                && (group.hasMember(kind, member) || Ids.contains(member.groups(), group.id())));
   }
 
   /** A value may have waited for its entry. Clocks differ, so one that has its ID never has. */
@@ -154,7 +205,7 @@ final class EntryUses {
         continue;
       }
       Life life =
-          new Life(EntryEvents.read(history, id, directory.schema(), voids, 0), uses.get(id));
+          new Life(new EventReader(history, id, directory, voids, 0).outline(), uses.get(id));
       if (life.isLive() && life.keptFor() instanceof Use use) {
         kept.add(id);
         for (long named : namedBy(birth).filter(births::containsKey).toArray()) {
@@ -202,19 +253,33 @@ final class EntryUses {
         .flatMapToLong(change -> {
           Meanings meanings =
               new Meanings(directory.schema().attr(change.attribute()).type(), directory);
+          if (meanings.type().equals(Types.MEMBER_END)) {
+            return lists
+                .apply(change)
+                .flatMap(List::stream)
+                .flatMap(end -> Stream.ofNullable(EndedMembers.parse(end, directory.published())))
+                .flatMap(end -> Stream.ofNullable(byUuid.get(end.member())))
+                .mapToLong(Long::longValue);
+          }
           return meanings.hasStoredForms()
               ? lists.apply(change).flatMap(List::stream).flatMapToLong(meanings::entriesIn)
               : LongStream.empty();
         });
   }
 
-  /** A memberUid that a replace has only kept may be older than the account that has it now. */
+  /** A memberUid that a replace has only kept may be that of an account which gets it back. */
+  private boolean standsForOlder(ByteBuffer uid) {
+    return !births.keySet().containsAll(formerHolders.getOrDefault(uid, List.of()));
+  }
+
   private List<ByteBuffer> uidsGivenBy(Event event) {
     Set<ByteBuffer> uids = new HashSet<>(0);
     valuesOf(event, Types.MEMBER_UID, ValueChange::after)
         .forEach(uid -> uids.add(ValueList.normal(MEMBER_UID, uid)));
-    valuesOf(event, Types.MEMBER_UID, ValueChange::before)
-        .forEach(uid -> uids.remove(ValueList.normal(MEMBER_UID, uid)));
+    valuesOf(event, Types.MEMBER_UID, ValueChange::before).stream()
+        .map(uid -> ValueList.normal(MEMBER_UID, uid))
+        .filter(this::standsForOlder)
+        .forEach(uids::remove);
     valuesOf(event, Types.MEMBER_UID, ValueChange::addedAgain)
         .forEach(uid -> uids.add(ValueList.normal(MEMBER_UID, uid)));
     return List.copyOf(uids);

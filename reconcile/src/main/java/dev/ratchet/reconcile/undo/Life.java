@@ -44,7 +44,7 @@ final class Life {
   }
 
   /** To take an entry out of a group is no use of it. */
-  private static boolean isUse(Event event) {
+  static boolean isUse(Event event) {
     return !event.author().isServer()
         && (event.kind() != Event.Kind.MEMBERSHIP
             || event.values().stream().anyMatch(change -> !change.after().isEmpty()));

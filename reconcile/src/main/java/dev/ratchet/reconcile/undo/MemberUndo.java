@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.Members;
 import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.history.Event;
@@ -25,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Works out the writes that give a group its members without the void changes. */
 final class MemberUndo {
@@ -43,6 +45,7 @@ final class MemberUndo {
   private final Attr attr;
   private final AttributePast past;
   private final EventText text;
+  private @Nullable Set<Long> texts;
 
   private MemberUndo(
       Subject subject,
@@ -131,7 +134,7 @@ final class MemberUndo {
       }
     }
     Map<Long, List<byte[]>> writes =
-        run.heardEverySite() && !byVersion.isEmpty()
+        run.sites().wereHeard() && !byVersion.isEmpty()
             ? Map.of(
                 byVersion.lastKey(), byVersion.values().stream().flatMap(List::stream).toList())
             : byVersion;
@@ -219,11 +222,23 @@ final class MemberUndo {
       isThere |= group.hasMemberName(kind, key);
       version = Math.max(version, group.version(kind, key));
     }
+    if (cell.isMissed) {
+      // It may be kept as a text that no event shows.
+      isThere |= texts().contains(id);
+      version = Math.max(version, cell.voidVersion);
+    }
     if (cell.isByEnd && directory.get(id) instanceof Entry live) {
       // It may still be stored, until a server discards it at a version that the history lacks.
       isThere &= Ids.contains(live.groups(), group.id());
       version = Math.max(version, cell.voidVersion);
     }
     return new Held(isThere, isLinked, link != null, version);
+  }
+
+  private Set<Long> texts() {
+    if (texts == null) {
+      texts = Set.copyOf(Members.namedEvenIfDeleted(run.directory().published(), group, kind));
+    }
+    return texts;
   }
 }

@@ -31,8 +31,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,6 @@ final class PlaceUndo {
   private final UndoRun run;
   private final Directory directory;
   private final Report report;
-  private final BooleanSupplier hearsEverySite;
 
   /** By entry, why its step was not made. */
   private final Map<Long, String> heldBack = new ConcurrentSkipListMap<>();
@@ -72,20 +71,20 @@ final class PlaceUndo {
 
   private Exchanges plan;
 
-  PlaceUndo(UndoRun run, Report report, BooleanSupplier hearsEverySite) {
+  PlaceUndo(UndoRun run, Report report) {
     this.run = run;
     this.report = report;
-    this.hearsEverySite = hearsEverySite;
     directory = run.directory();
     plan = new Exchanges(directory, List.of());
   }
 
-  void carryOut() {
-    long[] due = run.scope().bearingOnOthers();
+  /** Takes those of the scope's entries that pass the test. */
+  void carryOut(LongPredicate isDue) {
+    long[] due = LongStream.of(run.scope().bearingOnOthers()).filter(isDue).toArray();
     for (int round = 1; due.length > 0; round++) {
       makePlan(due);
       if (round == 1 && takeUpWhatIsInTheWay()) {
-        due = run.scope().bearingOnOthers();
+        due = LongStream.of(run.scope().bearingOnOthers()).filter(isDue).toArray();
         makePlan(due);
       }
       heldBack.clear();
@@ -222,7 +221,7 @@ final class PlaceUndo {
 
   /** Null if it may be. A delete would beat whatever has been saved in the entry unseen. */
   @Nullable String whyNotDeleted(Subject subject) {
-    return !run.heardEverySite()
+    return !run.sites().wereHeard()
         ? "a site that is out of reach may have changed it"
         : subject.past().life.isDoubtful()
             ? "a change that the history lacks may have used it"
@@ -299,6 +298,7 @@ final class PlaceUndo {
               ? options.backdated(Long.MAX_VALUE)
               : options);
     }
+    group.forEach(run.written()::add);
     going.forEach(entry -> deleted.add(entry.id()));
     for (Planned planned : parts) {
       if (planned.part.fate() == JointPart.Fate.RETURNS && planned.entry.marked()) {
@@ -316,10 +316,7 @@ final class PlaceUndo {
     if (deleted.isEmpty()) {
       return Set.of();
     }
-    if (!hearsEverySite.getAsBoolean()) {
-      report.problem(
-          "Another site went out of reach, and may have used a deleted entry. Run this again when it is back.");
-    }
+    run.sites().hear();
     run.history().catchUp();
     Set<Long> used = run.scope().uses.search();
     used.retainAll(deleted);

@@ -12,7 +12,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 
 /** Takes an undo's lines, and runs its work in waves between them. For the thread of the run. */
-record Report(Directory directory, Consumer<Undoing.Line> listener) {
+record Report(Directory directory, Consumer<Undoing.Line> listener, Runnable betweenWaves) {
   private static final int AT_ONCE = 4096;
 
   void undone(Dn dn, String text) {
@@ -25,6 +25,18 @@ record Report(Directory directory, Consumer<Undoing.Line> listener) {
 
   void problem(String text) {
     listener.accept(new Undoing.Line(Undoing.Kind.PROBLEM, "", text));
+  }
+
+  /** For a later pass, which would say the same again. */
+  Report withoutLeft() {
+    return new Report(
+        directory,
+        line -> {
+          if (line.kind() != Undoing.Kind.LEFT) {
+            listener.accept(line);
+          }
+        },
+        betweenWaves);
   }
 
   void progress(String text) {
@@ -45,6 +57,9 @@ record Report(Directory directory, Consumer<Undoing.Line> listener) {
       Consumer<R> done) {
     for (int from = 0; from < items.size(); from += AT_ONCE) {
       List<T> some = items.subList(from, Math.min(items.size(), from + AT_ONCE));
+      if (from > 0) {
+        betweenWaves.run();
+      }
       Waves.run(some, _ -> 0, bytesOf, work).forEach(done);
       progress("%s %,d of %,d entries".formatted(doing, from + some.size(), items.size()));
     }

@@ -28,6 +28,9 @@ final class SecretUndo {
 
   private @Nullable Word overruledBy;
 
+  /** Whether a second factor is known to have no value without the void writes. */
+  private boolean wouldBeEmpty = true;
+
   /** Whether an undo has written it since the last void write. */
   private boolean wasVoided;
 
@@ -35,10 +38,18 @@ final class SecretUndo {
     this.subject = subject;
     this.edits = edits;
     this.attr = attr;
+    boolean isFactor = SignInTerms.isSecretFactor(attr.type());
+    boolean isAfterVoid = false;
     for (Word word : words) {
       if (word.change().form() != ValueChange.Form.SECRET || word.event().author().isServer()) {
         continue;
       }
+      if (isFactor && !word.isVoid()) {
+        wouldBeEmpty = word.change().leftNoSecret();
+      } else if (isFactor && !isAfterVoid) {
+        wouldBeEmpty &= word.change().foundNoSecret();
+      }
+      isAfterVoid = word.isVoid();
       if (word.isOfUndo()) {
         wasVoided = true;
       } else if (!word.isVoid()) {
@@ -62,10 +73,14 @@ final class SecretUndo {
     } else if (attr.equals(Types.USER_PASSWORD.attr())) {
       planPasswords(
           new PasswordOrigins(subject.past().events, sinceMillis).ofOthers(subject.entry()));
-    } else if (overruledBy == null && hasLostFactor(lastVoid)) {
+    } else if (overruledBy == null && mayHaveHadFactor()) {
       edits.problems.add(
-          "cannot put back %1$s, so the password alone may sign in; use ratchet recover --attribute %1$s"
-              .formatted(attr));
+          "cannot put back %1$s, so %2$s; use ratchet recover --attribute %1$s"
+              .formatted(
+                  attr,
+                  subject.stored(attr).isEmpty()
+                      ? "the password alone may sign in"
+                      : "the author's stays"));
     } else if (overruledBy == null) {
       voidSecret(List.of());
     }
@@ -106,12 +121,8 @@ final class SecretUndo {
   }
 
   /** Any other secret lets nobody in once it is gone. */
-  private boolean hasLostFactor(Word last) {
-    return SignInTerms.isSecretFactor(attr.type())
-        && subject.stored(attr).isEmpty()
-        && !wasVoided
-        && !last.counts()
-        && !subject.past().life.isAdded();
+  private boolean mayHaveHadFactor() {
+    return !wouldBeEmpty && !subject.past().life.isAdded();
   }
 
   private void voidSecret(List<byte[]> spared) {

@@ -41,7 +41,7 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past, Joint
       return null;
     }
     EntryEvents events =
-        EntryEvents.read(history, entry.id(), directory.schema(), scope.voids, scope.sinceMillis);
+        new EventReader(history, entry.id(), directory, scope.voids, scope.sinceMillis).read();
     EntryPast past = new EntryPast(entry.id(), events, scope, directory);
     // Only for a birth that the scope knows has anyone looked for uses.
     boolean turns =
@@ -54,6 +54,13 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past, Joint
             ? JointPart.Fate.STAYS
             : tombstone == null ? JointPart.Fate.GOES : JointPart.Fate.RETURNS;
     return new Subject(entry, tombstone, past, fate);
+  }
+
+  /** As it is or would be undeleted. Null if the bin no longer has it. */
+  static @Nullable Entry evenIfDeleted(Directory directory, long id) {
+    return directory.get(id) instanceof Entry live
+        ? live
+        : Tombstone.of(directory, id) instanceof Tombstone kept ? kept.undeletedAnywhere() : null;
   }
 
   /** A delete holds against an undelete that had not seen it, however late that is. */

@@ -21,7 +21,8 @@ record UidTakers(UndoRun run, LongPredicate isLive) {
   private boolean tookAfter(long holder, byte[] uid, Stamp removal) {
     Attr attr = Types.UID.attr();
     EntryEvents events =
-        EntryEvents.read(run.history(), holder, run.directory().schema(), run.scope().voids, 0);
+        new EventReader(run.history(), holder, run.directory(), run.scope().voids, 0)
+            .outline(attr.name());
     for (Event event : events.all()) {
       for (ValueChange change : event.values()) {
         if (!change.attribute().equals(attr.name())

@@ -21,7 +21,11 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** What holds for one run of an undo, and the way in which all its steps read and write. */
+/**
+ * What holds for one run of an undo, and the way in which all its steps read and write.
+ *
+ * @param written gets the entries that it writes, from any thread
+ */
 record UndoRun(
     Directory directory,
     History history,
@@ -31,7 +35,8 @@ record UndoRun(
     OperatorWrites writes,
     boolean dryRun,
     boolean liftsBars,
-    boolean heardEverySite,
+    Sites sites,
+    Set<Long> written,
     long startMillis) {
   static final String UNKNOWN_CHANGE = "it has a change that the history lacks";
 
@@ -57,7 +62,7 @@ record UndoRun(
   @Nullable String attempt(Step step) {
     for (int tries = 1; ; tries++) {
       try {
-        step.take();
+        EventReader.withRoom(step);
         return null;
       } catch (UnreadableException unread) {
         return unread.getMessage();
@@ -72,7 +77,7 @@ record UndoRun(
     }
   }
 
-  private static final class UnreadableException extends RuntimeException {
+  static final class UnreadableException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     UnreadableException(String message) {
@@ -122,7 +127,7 @@ record UndoRun(
     WriteOptions named = PERMISSIVE.unlessRenamed(edits.names);
     // After the first write, and in a group, which always has someone joining, the versions alone
     // protect others' changes. See MemberUndo for why an unheard site takes more writes.
-    List<EntryEdits.Part> parts = edits.parts(subject::version, heardEverySite || dryRun);
+    List<EntryEdits.Part> parts = edits.parts(subject::version, sites.wereHeard() || dryRun);
     if (!parts.isEmpty()) {
       modify(
           entry,
@@ -142,6 +147,7 @@ record UndoRun(
       var _ =
           writes.security().writes().rehearse(writes.caller(), update, entry, directory.schema());
     } else {
+      written.add(entry.id());
       save(update, options);
     }
   }

@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Finds the entries and the changes that one undo bears on. It leaves all others as they are. */
@@ -25,6 +26,7 @@ final class UndoScope {
 
   final VoidChanges voids;
   final EntryUses uses;
+  final AbsentMembers absent;
 
   /** What it has found that no entry's line can say. */
   final Set<String> problems = new LinkedHashSet<>();
@@ -41,6 +43,9 @@ final class UndoScope {
 
   /** The entries that it may delete or undelete. */
   private final Set<Long> lives = new HashSet<>();
+
+  /** The groups of those that it may undelete. */
+  private final Set<Long> groups = new HashSet<>();
 
   /** The spans of the earlier undos that count, and the entries that those bore on. */
   private final List<UndoSpan> others;
@@ -67,10 +72,14 @@ final class UndoScope {
     spans = voids.reachedFrom(undone);
     sinceMillis = spans.stream().mapToLong(UndoSpan::sinceMillis).min().orElseThrow();
     uses = new EntryUses(directory, history, voids, sinceMillis);
+    absent = new AbsentMembers(directory, history, voids);
     others = voids.inForce().stream().filter(span -> !spans.contains(span)).toList();
     Ids earlierEntries = new Ids();
     forEachOfOthers(event -> {
       uses.noteVoid(event);
+      if (event.kind() == Event.Kind.DELETE) {
+        var _ = absent.noteVoidDelete(event.entry());
+      }
       earlierEntries.add(event.entry());
     });
     ofOthers = earlierEntries.sorted();
@@ -169,6 +178,9 @@ final class UndoScope {
 
   private void note(Event event) {
     entries.add(event.entry());
+    if (event.kind() == Event.Kind.DELETE) {
+      LongStream.of(absent.noteVoidDelete(event.entry())).filter(groups::add).forEach(entries::add);
+    }
     event
         .values()
         .forEach(each -> attributes.add(directory.schema().attr(each.attribute()).type()));
@@ -191,10 +203,17 @@ final class UndoScope {
   /** An earlier undo could not write an entry that was deleted, nor a value that names one. */
   boolean concerns(Event event, boolean isVoid) {
     return spans.stream().anyMatch(span -> span.covers(event))
+        || (groups.contains(event.entry())
+            && event.stamp().timeMillis() >= sinceMillis
+            && event.values().stream().anyMatch(AbsentMembers::isReplace))
         || (isVoid
             && !lives.isEmpty()
             && (lives.contains(event.entry())
                 || uses.mentionedBy(event).anyMatch(lives::contains)));
+  }
+
+  boolean isGroupOfDeleted(long entry) {
+    return groups.contains(entry);
   }
 
   boolean decidesLifeOf(long entry) {

@@ -86,6 +86,10 @@ final class VoidChanges {
     return false;
   }
 
+  boolean wasEverVoid(Event event) {
+    return marks.stream().anyMatch(mark -> UndoSpan.of(mark).covers(event));
+  }
+
   List<UndoSpan> inForce() {
     return inForce;
   }

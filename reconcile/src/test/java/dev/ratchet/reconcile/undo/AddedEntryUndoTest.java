@@ -208,4 +208,29 @@ class AddedEntryUndoTest extends UndoFixture {
             + ward);
     assertThat(undo()).singleElement().asString().startsWith("LEFT " + ward + ": kept the entry");
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10_001})
+  void itStaysIfSomeonesReplaceListsTheMemberUidThatTheJobGaveIt(int others) {
+    as(admin, "dn: " + UNIX + "|objectClass: posixGroup|gidNumber: 7000");
+    as(job, person(EVE), modify(UNIX, "add: memberUid|memberUid: eve"));
+    as(admin, modify(UNIX, "replace: memberUid|memberUid: eve" + many("|memberUid: u%d", others)));
+    assertThat(undo()).anyMatch(line -> line.startsWith("LEFT " + EVE + ": kept the entry"));
+  }
+
+  @Test
+  void itStaysIfAListOfMembersThatWasTooLongToKeepHasIt() {
+    as(job, person(EVE), person("uid=fay,o=h"), modify(NURSES, "add: member|member: " + EVE));
+    as(admin, modify(NURSES, "replace: member|member: " + EVE + many("|member: cn=%d", 10_001)));
+    assertThat(undo())
+        .filteredOn(line -> line.endsWith(": deleted"))
+        .containsExactly("UNDONE uid=fay,o=h: deleted");
+  }
+
+  @Test
+  void itStaysIfSomeoneHasGivenItsMembershipAnEnd() {
+    as(job, person(EVE), modify(NURSES, "add: member|member: " + EVE));
+    as(admin, modify(NURSES, "add: ratchetMemberEnd|ratchetMemberEnd: 20990101000000Z " + EVE));
+    assertThat(undo()).anyMatch(line -> line.startsWith("LEFT " + EVE + ": kept the entry"));
+  }
 }

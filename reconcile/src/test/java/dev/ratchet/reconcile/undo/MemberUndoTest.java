@@ -12,10 +12,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.model.Format;
+import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Op;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.WriteOptions;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -201,5 +204,40 @@ class MemberUndoTest extends UndoFixture {
     assertThat(undo()).containsExactly("UNDONE " + panel + ": set uniqueMember");
     assertThat(undo()).isEmpty();
     assertThat(east.values(panel, "uniqueMember")).contains(bob);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "10001, true", "0, false"})
+  void aReplaceHasTheLastWordOnAMemberThatTheJobHadDeleted(int others, boolean isLinked) {
+    String group =
+        "dn: %s|objectClass: groupOfNames|member: %s|member: %s".formatted(GROUP, ANN, DEE);
+    as(admin, isLinked ? person(DEE) : group, isLinked ? group : person(DEE));
+    as(admin, modify(NURSES, "add: member|member: " + DEE));
+    begin();
+    as(job, delete(DEE));
+    as(admin, members("replace", ANN, BOB) + many("|member: cn=%d", others));
+
+    assertThat(undo()).noneMatch(line -> line.startsWith("PROBLEM"));
+
+    assertThat(east.values(DEE, "memberOf")).containsExactly(NURSES);
+    begin();
+    as(job, members("delete", BOB));
+    undo();
+    assertThat(east.values(GROUP, "member")).contains(BOB).doesNotContain(DEE);
+  }
+
+  @Test
+  void aReplaceLeavesAMemberThatSomeoneElseHadDeleted() {
+    as(admin, person(DEE), "dn: %s|objectClass: groupOfNames|member: %s".formatted(GROUP, DEE));
+    long dee = east.entry(DEE).id();
+    String early = since;
+    as(admin, delete(DEE), members("replace", ANN));
+    begin();
+    ParsedWrite undelete = new ParsedWrite.Undelete(Dn.of(DEE), dee);
+    assertThat(security.write(admin, undelete, WriteOptions.NONE).join().saved()).isTrue();
+    as(job, delete(DEE));
+    since = early;
+    undo();
+    assertThat(east.values(GROUP, "member")).containsExactlyInAnyOrder(ANN, DEE);
   }
 }

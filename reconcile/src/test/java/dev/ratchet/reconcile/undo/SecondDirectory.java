@@ -39,6 +39,9 @@ final class SecondDirectory {
   private final Map<Long, String> rdns = new HashMap<>();
   private final Map<Long, Shown> shown = new TreeMap<>();
 
+  /** A replace of members misses only those that are deleted here too. */
+  private Set<Long> liveNow = Set.of();
+
   /** The twins go below a new unit of that name. */
   SecondDirectory(WritableStore store, String unit, List<Request> requests, IntPredicate isVoid) {
     this.store = store;
@@ -46,6 +49,9 @@ final class SecondDirectory {
     send(WritableStore.unit(top));
     for (int at = 0; at < requests.size(); at++) {
       if (requests.get(at) instanceof Request.Add || !isVoid.test(at)) {
+        if (requests.get(at) instanceof Request.Edit edit && !edit.hidden().isEmpty()) {
+          liveNow = living(requests.subList(0, at), isVoid);
+        }
         play(requests.get(at));
       }
     }
@@ -167,7 +173,7 @@ final class SecondDirectory {
     List<String> values = new ArrayList<>(edit.values());
     store.values(dn(edit.entry()), "member").stream()
         .map(this::idOf)
-        .filter(edit.hidden()::contains)
+        .filter(id -> edit.hidden().contains(id) && !liveNow.contains(id))
         .forEach(id -> values.add(id.toString()));
     return values.stream()
         .map(value ->

@@ -14,6 +14,8 @@ import dev.ratchet.directory.search.Scope;
 import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
 import dev.ratchet.history.OlderEvents;
+import dev.ratchet.history.Page;
+import dev.ratchet.history.Query;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.reconcile.api.Undoing;
@@ -22,6 +24,7 @@ import dev.ratchet.schema.Filter;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.Payload;
 import dev.ratchet.state.change.PlainOp;
 import dev.ratchet.state.change.Provenance;
@@ -38,6 +41,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,6 +62,11 @@ abstract class UndoFixture extends TwoStores {
   String until = "";
   Runnable beforeWrite = () -> {};
   Runnable beforeRead = () -> {};
+  Runnable beforeHearing = () -> {};
+
+  /** The last thing that an undo asks before it saves its mark is whether there are gaps. */
+  Runnable afterScope = () -> {};
+
   long millisBetweenWrites = 1000;
   final AtomicBoolean refusesNextWrite = new AtomicBoolean();
   boolean records = true;
@@ -89,6 +99,15 @@ abstract class UndoFixture extends TwoStores {
         @Override
         public HistoryStore store() {
           return store;
+        }
+
+        @Override
+        public Page page(Query query) {
+          Page page = store.page(query);
+          if (query.entry() == EntryId.CONFIG && query.sinceMillis() > 0) {
+            afterScope.run();
+          }
+          return page;
         }
 
         @Override
@@ -207,7 +226,10 @@ abstract class UndoFixture extends TwoStores {
             east.directory,
             history,
             new OperatorWrites(security, security.operator(), requester, "kim@desk"),
-            () -> heardEverySite)
+            () -> {
+              beforeHearing.run();
+              return heardEverySite;
+            })
         .run(heardEverySite, listener);
   }
 
@@ -247,5 +269,9 @@ abstract class UndoFixture extends TwoStores {
                     .toList())
         .sorted()
         .toList();
+  }
+
+  static String many(String format, int count) {
+    return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining());
   }
 }
