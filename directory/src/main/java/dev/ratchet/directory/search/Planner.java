@@ -154,23 +154,25 @@ final class Planner {
 
   /** Null if the indexes cannot narrow the filter within this planner's limits. */
   @Nullable IdStream plan(Filter filter) {
-    return filter instanceof Filter.Leaf term && term.attr().view() != null
-        ? view(term)
-        : asStored(filter);
+    return plan(filter, List.of());
   }
 
-  private @Nullable IdStream view(Filter.Leaf term) {
+  /** Every term is planned here. {@code siblings} are the terms that a match meets too. */
+  private @Nullable IdStream plan(Filter filter, List<Filter> siblings) {
+    if (!(filter instanceof Filter.Leaf term) || term.attr().view() == null) {
+      return asStored(filter, siblings);
+    }
     ViewCandidates where = ViewCandidates.of(term, published);
     IdStream derived = plan(where.derived());
     if (derived == null || !where.stored()) {
       return derived;
     }
-    return asStored(term) instanceof IdStream stored
+    return asStored(term, siblings) instanceof IdStream stored
         ? new IdStream.Union(List.of(derived, stored))
         : null;
   }
 
-  private @Nullable IdStream asStored(Filter filter) {
+  private @Nullable IdStream asStored(Filter filter, List<Filter> siblings) {
     if (idsHeld > MAX_IDS_HELD
         || (quick && filter instanceof Filter.Leaf && ++termsRead > MAX_QUICK_TERMS)) {
       return null;
@@ -188,7 +190,7 @@ final class Planner {
           present.attr().type().equals(Types.OBJECT_CLASS)
               ? null
               : between(present.attr().type(), null, null);
-      case Filter.Range range -> range(range);
+      case Filter.Range range -> range(range, siblings);
       case Filter.Substring part -> withDerived(substring(part), part);
       case Filter.InChain chain -> withStrays(inChain(chain), chain);
     };
@@ -198,10 +200,7 @@ final class Planner {
     List<IdStream> parts = new ArrayList<>();
     for (int cost = 0; cost <= 2; cost++) {
       for (Filter term : terms) {
-        IdStream part =
-            cost(term) != cost
-                ? null
-                : term instanceof Filter.Range range ? range(range, terms) : plan(term);
+        IdStream part = cost(term) == cost ? plan(term, terms) : null;
         if (part != null
             && part.read(0) instanceof IdStream.Chunk first
             && first.last()
@@ -337,7 +336,7 @@ final class Planner {
             : new IdStream.Union(List.of(within, new IdStream.Term(store, several)));
       }
     }
-    return plan(range);
+    return range(range);
   }
 
   private @Nullable IdStream range(Filter.Range range) {
