@@ -6,6 +6,7 @@ import dev.ratchet.admin.api.ReadOnlyReport;
 import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.client.Comparison;
 import dev.ratchet.cli.connect.ClusterOptions;
+import dev.ratchet.directory.verify.EntryDigests;
 import dev.ratchet.platform.Wording;
 import java.io.IOException;
 import java.time.Duration;
@@ -202,10 +203,7 @@ public final class VerifyCommand implements Callable<Integer> {
       difference
           .versions()
           .forEach((hash, holders) ->
-              System.out.printf(
-                  "  %-24s on %s%n",
-                  hash == Comparison.ABSENT ? "absent" : "content %016x".formatted(hash),
-                  list(holders)));
+              System.out.printf("  %-24s on %s%n", describe(hash), list(holders)));
     }
     if (result.changing() > 0) {
       System.out.println(
@@ -232,6 +230,12 @@ public final class VerifyCommand implements Callable<Integer> {
             result.keyShares());
       }
     }
+  }
+
+  private static String describe(long hash) {
+    return hash == Comparison.ABSENT
+        ? "absent"
+        : EntryDigests.isFaulty(hash) ? "wrong index or cache" : "content %016x".formatted(hash);
   }
 
   private static String list(List<Member> servers) {

@@ -195,7 +195,7 @@ public final class Catalog {
       if (findSeveral(type) instanceof Index kept) {
         result.add(kept);
       } else if (next <= MAX_INDEX_NUMBER) {
-        result.add(new Index(next++, type.key(), Index.SEVERAL, false, false));
+        result.add(Index.ofSeveral(next++, type));
       }
     }
     return new Catalog(newSchema, result, next);
@@ -246,7 +246,7 @@ public final class Catalog {
     return String.join(",", type.names()).toLowerCase(Locale.ROOT)
         + "/"
         + (index.listsSeveral()
-            ? index.rule()
+            ? Index.SEVERAL
             : type.rule().name() + (followsNames(type) ? "/following" : ""))
         + (index.grams() ? Sections.PIECES : "");
   }
@@ -311,7 +311,10 @@ public final class Catalog {
   }
 
   private @Nullable Index findSeveral(AttributeType type) {
-    return indexes(type).stream().filter(Index::listsSeveral).findFirst().orElse(null);
+    return indexes(type).stream()
+        .filter(index -> index.listsSeveral(type))
+        .findFirst()
+        .orElse(null);
   }
 
   private static @Nullable Index find(List<Index> among, AttributeType type, boolean grams) {

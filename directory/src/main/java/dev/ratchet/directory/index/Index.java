@@ -3,13 +3,16 @@ package dev.ratchet.directory.index;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.MatchingRule;
+import java.util.Locale;
 
 /**
  * One index of this server.
  *
  * @param number the start of its keys, which is never used again
  * @param attribute the attribute type's key
- * @param rule the matching rule that normalised its values; another rule needs another index
+ * @param rule all else that decides its keys, such as the matching rule; another needs another
+ *     index
  * @param grams whether it holds three-byte pieces of values, and not whole ones
  * @param ready false while it is being built, when it is written but not read
  */
@@ -25,8 +28,29 @@ public record Index(int number, String attribute, String rule, boolean grams, bo
   private static final String MAPPED = "/4518";
 
   static Index unbuilt(int number, AttributeType type, boolean grams) {
-    String rule = type.rule().name() + (type.rule().dropsInvisibles() ? MAPPED : "");
+    String rule = ruleOf(type) + (type.rule().dropsInvisibles() ? MAPPED : "");
     return new Index(number, type.key(), rule, grams, false);
+  }
+
+  static Index ofSeveral(int number, AttributeType type) {
+    return new Index(number, type.key(), definitionOf(type) + SEVERAL, false, false);
+  }
+
+  private static String ruleOf(AttributeType type) {
+    return definitionOf(type) + type.rule().name();
+  }
+
+  /**
+   * What an administrator's definition adds: the names that values may be stored under, and more.
+   */
+  private static String definitionOf(AttributeType type) {
+    String names =
+        Catalog.hasOwnAliases(type)
+            ? String.join(",", type.names()).toLowerCase(Locale.ROOT) + ":"
+            : "";
+    boolean plain =
+        type.id() < 0 && type.equality() == MatchingRule.DN && !Catalog.followsNames(type);
+    return plain ? names + "plain:" : names;
   }
 
   /** Whether the terms of older values may still have characters that the type's rule drops. */
@@ -35,7 +59,11 @@ public record Index(int number, String attribute, String rule, boolean grams, bo
   }
 
   public boolean listsSeveral() {
-    return rule.equals(SEVERAL);
+    return rule.endsWith(SEVERAL);
+  }
+
+  boolean listsSeveral(AttributeType type) {
+    return listsSeveral() && rule.equals(definitionOf(type) + SEVERAL);
   }
 
   static Index read(ByteReader in) {
@@ -47,7 +75,7 @@ public record Index(int number, String attribute, String rule, boolean grams, bo
   }
 
   boolean holds(AttributeType type, boolean pieces) {
-    return holds(type.key(), type.rule().name(), pieces);
+    return holds(type.key(), ruleOf(type), pieces);
   }
 
   boolean holds(String otherAttribute, String otherRule, boolean pieces) {

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * Hashes of entries that are equal on servers that have applied the same changes, in any order. A
  * hash covers the name, values, memberships and stamps, and nothing that folding or a purge alters.
  * A member by reference counts in the member's hash; one by name, in the group's. An entry's {@link
- * Displacements displacement} and the faults of its {@link DerivedState} count too, and add nothing
- * if it has none.
+ * Displacements displacement} counts too. One whose {@link DerivedState} has faults gets a hash
+ * that says so, and that no other server has.
  */
 @SuppressWarnings("BadInstanceof")
 public final class EntryDigests {
@@ -42,6 +42,9 @@ public final class EntryDigests {
   private static final int PAGE_BYTES = 1 << 20;
 
   private static final int MAX_PAGES_AHEAD = 8;
+
+  /** The upper half of a faulty entry's hash. */
+  private static final long FAULTY = -1L << Integer.SIZE;
 
   /** Says whether to go on. */
   public interface Visitor {
@@ -61,6 +64,11 @@ public final class EntryDigests {
     store = published.store();
     liveGroups = new AtomicLongArray((int) Math.min(span, REMEMBERED_GROUPS - 1) + 1);
     derived = new DerivedState(published, this::groupLives, keys.among(published.entries()));
+  }
+
+  /** Whether its server's cache or indexes do not fit the entry. */
+  public static boolean isFaulty(long hash) {
+    return (hash & FAULTY) == FAULTY;
   }
 
   /**
@@ -175,7 +183,10 @@ public final class EntryDigests {
           }
         }
         if (row != null || faults.length > 0) {
-          pairs.add(id).add(Keys.numberAt(sha.digest(faults), 0));
+          long hash = Keys.numberAt(sha.digest(faults), 0);
+          // Servers that are wrong in the same way must not seem right.
+          int own = (int) hash ^ System.identityHashCode(published);
+          pairs.add(id).add(faults.length == 0 ? hash : FAULTY | Integer.toUnsignedLong(own));
         }
       }
       return pairs;

@@ -150,6 +150,19 @@ class DerivedStateTest {
   }
 
   @Test
+  void aFaultThatBothServersHave(@TempDir Path home) throws IOException {
+    sound.write(modify(ann, set("mail", "new")));
+    published.write(record(ann));
+    try (Fixture twin = faulty.copy(home.resolve("twin"))) {
+      assertThat(twin.digest().get(ann))
+          .isNotEqualTo(faulty.digest().get(ann))
+          .isEqualTo(twin.digest().get(ann))
+          .matches(EntryDigests::isFaulty);
+    }
+    assertThat(sound.digest().values()).noneMatch(EntryDigests::isFaulty);
+  }
+
+  @Test
   void anOldListOfUids() {
     sound.write(modify(group, uid("bob")));
     faulty.write(modify(group, uid("bob")));
