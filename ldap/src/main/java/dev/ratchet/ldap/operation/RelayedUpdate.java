@@ -92,9 +92,10 @@ public final class RelayedUpdate {
                   reply,
                   run,
                   source,
+                  // It writes nothing, so no stall makes it too old.
                   check ->
                       relay
-                          .update(caller, check.encode(), null, sender)
+                          .update(caller, check.encode(), null, Requester.STEADFAST)
                           .thenApply(answer -> answer.code.equals(ResultCode.COMPARE_TRUE))));
         },
         Function.identity());
