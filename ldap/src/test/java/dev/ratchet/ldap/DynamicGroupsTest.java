@@ -6,20 +6,28 @@ import static dev.ratchet.ldap.Clinic.user;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.unboundid.asn1.ASN1OctetString;
+import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.ModifyRequest;
 import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SearchRequest;
+import com.unboundid.ldap.sdk.SearchResult;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.controls.AssertionRequestControl;
+import com.unboundid.ldap.sdk.controls.SimplePagedResultsControl;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DynamicGroupsTest extends OneClinic {
   private static final String CHAIN = ":1.2.840.113556.1.4.1941:=";
@@ -89,6 +97,83 @@ class DynamicGroupsTest extends OneClinic {
         new Modification(ModificationType.ADD, "objectClass", "extensibleObject"),
         new Modification(ModificationType.ADD, "member", user(7), user(8)));
     assertMembers(admin, group, 7, user(6), user(7), user(8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rename", "move", "url"})
+  void pagesOfItsMembersOutlastAChangeOfWhatItsUrlSays(String change) throws Exception {
+    String unit = "ou=" + change + "," + BASE;
+    String inner = "cn=clinical," + unit;
+    admin.add("dn: " + unit, "objectClass: organizationalUnit");
+    Entry stored = new Entry("dn: " + inner, "objectClass: groupOfNames");
+    List<String> members = IntStream.range(500, 2000).mapToObj(Clinic::user).toList();
+    stored.addAttribute("member", members);
+    admin.add(stored);
+    String group = add("paged-" + change, "(memberOf=" + inner + ")");
+
+    List<String> found = new ArrayList<>();
+    ASN1OctetString cookie = null;
+    do {
+      SearchRequest request =
+          new SearchRequest(PEOPLE, SearchScope.ONE, "(memberOf=" + group + ")", "1.1");
+      request.addControl(new SimplePagedResultsControl(found.isEmpty() ? 1 : 500, cookie));
+      if (found.size() == 1) {
+        switch (change) {
+          case "rename" -> admin.modifyDN(inner, "cn=staff", true);
+          case "move" -> admin.modifyDN(unit, "ou=moved", true);
+          default -> {
+            stored.setDN("cn=copy," + unit);
+            admin.add(stored);
+            set(
+                group,
+                "memberURL",
+                "ldap:///%s??one?(memberOf=%s)".formatted(PEOPLE, stored.getDN()));
+            admin.delete(inner);
+          }
+        }
+      }
+      SearchResult page = admin.search(request);
+      page.getSearchEntries().forEach(entry -> found.add(entry.getDN()));
+      cookie = SimplePagedResultsControl.get(page).getCookie();
+    } while (cookie.getValueLength() > 0);
+    assertThat(found).containsExactlyInAnyOrderElementsOf(members);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"renamed", "stored"})
+  void itsRangesMissNobodyWhoIsEditedBetweenThem(String edit) throws Exception {
+    String unit = "ou=" + edit + "," + BASE;
+    admin.add("dn: " + unit, "objectClass: organizationalUnit");
+    for (int i = 100; i < 200; i++) {
+      admin.add("dn: cn=b" + i + "," + unit, "objectClass: device");
+    }
+    String group = "cn=ranged-" + edit + "," + BASE;
+    admin.add(
+        "dn: " + group,
+        "objectClass: groupOfURLs",
+        "objectClass: extensibleObject",
+        "memberURL: ldap:///" + unit + "??one");
+    List<String> read = new ArrayList<>(range(group, "0-49"));
+    assertThat(read).doesNotContain("cn=b199," + unit);
+
+    String last = (edit.equals("renamed") ? "cn=a," : "cn=b199,") + unit;
+    if (edit.equals("renamed")) {
+      admin.modifyDN("cn=b199," + unit, "cn=a", true);
+    } else {
+      admin.modify(group, new Modification(ModificationType.ADD, "member", last));
+    }
+    read.addAll(range(group, "50-*"));
+    assertThat(read).containsExactlyInAnyOrderElementsOf(range(group, "0-*")).contains(last);
+  }
+
+  private static List<String> range(String group, String range) throws LDAPException {
+    return List.of(
+        admin
+            .getEntry(group, "member;range=" + range)
+            .getAttributes()
+            .iterator()
+            .next()
+            .getValues());
   }
 
   @Test

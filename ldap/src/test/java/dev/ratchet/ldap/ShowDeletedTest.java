@@ -112,7 +112,7 @@ class ShowDeletedTest extends OneClinic {
     }
   }
 
-  private static SearchResult search(
+  static SearchResult search(
       LDAPConnection client, String base, SearchScope scope, String filter, Control... more)
       throws LDAPException {
     SearchRequest request = new SearchRequest(base, scope, filter, "*", "+");

@@ -18,6 +18,7 @@ import dev.ratchet.directory.dynamic.Reader;
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.Stamped;
+import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.model.RunId;
@@ -142,10 +143,12 @@ public record Browser(Directory directory, ReadTrail trail) {
         directory.search(
             base,
             Scope.SUBTREE,
-            memberships.forIndexes(filter),
-            (entry, _) ->
-                filter.matches(memberships.target(entry), type -> !ReadAccess.secret(type))
-                    && also.test(entry));
+            filter,
+            Access.of(
+                memberships::forIndexes,
+                entry ->
+                    filter.matches(memberships.target(entry), type -> !ReadAccess.secret(type))
+                        && also.test(entry)));
     int full = found.size() + (page + 1) * PAGE;
     while (!cursor.done() && cursor.examined() < MAX_EXAMINED) {
       Entry entry = cursor.next();

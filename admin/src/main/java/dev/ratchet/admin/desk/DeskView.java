@@ -215,8 +215,10 @@ public record DeskView(Directory directory, Security security, ReadAccess access
         new Filter.Or(MEMBERS.stream().<Filter>flatMap(type -> holding(type, account)).toList());
     Cursor cursor =
         search(
-            searching.forIndexes(holders),
-            (group, _) -> searching.entry(group) && searching.matches(holders, group));
+            holders,
+            Access.of(
+                searching::forIndexes,
+                group -> searching.entry(group) && searching.matches(holders, group)));
     while (!cursor.done()) {
       if (cursor.next() instanceof Entry group) {
         groups.add(found(group));

@@ -9,6 +9,7 @@ import dev.ratchet.directory.entry.LatestChange;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.FilterTarget;
 import dev.ratchet.schema.Types;
@@ -17,9 +18,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,24 +70,34 @@ public record Memberships(DynamicGroups groups, Reader reader, LatestChange late
     if (isDateOfGroup(entry, attr)) {
       return Attribute.of(attr, List.of(latest.value(entry, attr)));
     }
-    List<byte[]> computed = computed(entry, attr, Integer.MAX_VALUE);
-    if (computed.isEmpty()) {
-      return stored;
-    } else if (stored == null) {
-      return Attribute.of(attr, computed);
+    List<byte[]> values;
+    if (listing(entry, attr) instanceof DynamicGroup group) {
+      values = inLastingOrder(list(group, Integer.MAX_VALUE), stored);
+    } else {
+      values = computed(entry, attr, Integer.MAX_VALUE);
+      if (stored != null && !values.isEmpty()) {
+        values = distinct(Stream.concat(stored.values().stream(), values.stream()));
+      }
     }
-    return Attribute.of(
-        attr,
-        Stream.concat(stored.values().stream(), computed.stream())
-            .map(ByteBuffer::wrap)
-            .distinct()
-            .map(Memberships::bytes)
-            .toList());
+    return values.isEmpty() ? stored : Attribute.of(attr, values);
+  }
+
+  /** That of the members' IDs, which no edit changes, so that a later range misses nobody. */
+  private List<byte[]> inLastingOrder(SortedMap<Long, byte[]> members, @Nullable Attribute stored) {
+    List<byte[]> others = new ArrayList<>(0);
+    for (byte[] value : stored == null ? List.<byte[]>of() : stored.values()) {
+      if (Dn.parseOrNull(value) instanceof Dn dn && directory().get(dn) instanceof Entry member) {
+        members.put(member.id(), value);
+      } else {
+        others.add(value);
+      }
+    }
+    return Stream.concat(members.values().stream(), others.stream()).toList();
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole array.
-  private static byte[] bytes(ByteBuffer value) {
-    return value.array();
+  private static List<byte[]> distinct(Stream<byte[]> values) {
+    return values.map(ByteBuffer::wrap).distinct().map(ByteBuffer::array).toList();
   }
 
   boolean isDateOfGroup(Entry entry, Attr attr) {
@@ -100,11 +112,18 @@ public record Memberships(DynamicGroups groups, Reader reader, LatestChange late
           .map(Entry::dnBytes)
           .toList();
     }
+    return listing(entry, attr) instanceof DynamicGroup group
+        ? List.copyOf(list(group, enough).values())
+        : List.of();
+  }
+
+  /** The entry as a dynamic group, if it shows its members in that attribute. */
+  private @Nullable DynamicGroup listing(Entry entry, Attr attr) {
     return DerivedAttributes.memberKind(attr) != null
             && asGroup(entry) instanceof DynamicGroup group
             && group.members().equals(attr)
-        ? list(group, enough)
-        : List.of();
+        ? group
+        : null;
   }
 
   /** The dynamic groups, whichever of them the reader sees. */
@@ -160,9 +179,9 @@ public record Memberships(DynamicGroups groups, Reader reader, LatestChange late
     return found;
   }
 
-  private List<byte[]> list(DynamicGroup group, int enough) {
+  private SortedMap<Long, byte[]> list(DynamicGroup group, int enough) {
     ReadLimit.requireWaiting();
-    Map<Long, byte[]> members = new LinkedHashMap<>();
+    SortedMap<Long, byte[]> members = new TreeMap<>();
     long bytes = 0;
     for (MemberUrl url : group.urls()) {
       if (directory().get(url.base()) instanceof Entry base) {
@@ -181,7 +200,7 @@ public record Memberships(DynamicGroups groups, Reader reader, LatestChange late
         }
       }
     }
-    return List.copyOf(members.values());
+    return members;
   }
 
   Directory directory() {

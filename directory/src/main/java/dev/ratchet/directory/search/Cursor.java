@@ -46,6 +46,9 @@ public final class Cursor {
   private final Filter filter;
   private final Access access;
 
+  /** What the last plan looked up. */
+  private Filter planned;
+
   private FirstCandidates head;
   private @Nullable Supplier<Candidates> choice;
   private BiPredicate<Entry, Attr> wanted = (_, _) -> false;
@@ -73,6 +76,7 @@ public final class Cursor {
     this.scope = scope;
     this.filter = filter;
     this.access = access;
+    planned = filter;
     lookup = new EntryFinder(published);
     head = scope == Scope.BASE ? FirstCandidates.whole(new long[] {base.id()}) : planQuickly();
     tried = head.isWhole() ? Set.of() : new HashSet<>();
@@ -114,7 +118,7 @@ public final class Cursor {
 
   /** Whether the search is of a kind that an index narrows. */
   public boolean indexed() {
-    return quick() || Planner.indexed(published, filter, true);
+    return quick() || Planner.indexed(published, planned, true);
   }
 
   /** Says which attributes the caller will read, so that other threads can list members ahead. */
@@ -127,7 +131,7 @@ public final class Cursor {
   }
 
   public SearchShape shape() {
-    return SearchShape.of(filter, published);
+    return SearchShape.of(planned, published);
   }
 
   /** How many entries have been read. */
@@ -295,7 +299,7 @@ public final class Cursor {
    * may find a new head, so what it chooses is made only once that is used up.
    */
   private Supplier<Candidates> choose() {
-    boolean indexed = Planner.indexed(published, filter, false);
+    boolean indexed = Planner.indexed(published, planned, false);
     Planner planner = new Planner(lookup, SELECTIVE, false);
     IdStream stream = lasting(() -> plan(planner));
     int small = indexed ? SELECTIVE : 0;
@@ -364,7 +368,13 @@ public final class Cursor {
    * subtree's names, so it is a candidate only for a search that it would match.
    */
   private @Nullable IdStream plan(Planner planner) {
-    IdStream stream = lookup.atOneMoment(EntryId.NONE, () -> planner.plan(filter));
+    IdStream stream =
+        lookup.atOneMoment(
+            EntryId.NONE,
+            () -> {
+              planned = access.forIndexes(filter);
+              return planner.plan(planned);
+            });
     limited = planner.limited();
     planBytes = Math.max(planBytes, planner.heldBytes());
     return stream != null && published.anomalies().anySuspect() && wouldMatchLostAndFound()
@@ -375,6 +385,6 @@ public final class Cursor {
 
   private boolean wouldMatchLostAndFound() {
     return (base.id() == EntryId.BASE || base.id() == EntryId.LOST_AND_FOUND)
-        && filter.matches(lookup.entry(published.tree().container()));
+        && planned.matches(lookup.entry(published.tree().container()));
   }
 }

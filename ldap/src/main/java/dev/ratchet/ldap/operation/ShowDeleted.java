@@ -54,8 +54,9 @@ final class ShowDeleted {
       SearchAudit audit)
       throws LDAPException {
     Directory directory = run.directory;
-    DeletedEntries deleted = new DeletedEntries(directory, dn, scope);
-    boolean isDeleted = directory.get(dn) == null && deleted.includeBase(access);
+    Entry deletedBase =
+        directory.get(dn) == null ? DeletedEntries.named(directory, dn, access) : null;
+    boolean isDeleted = deletedBase != null;
     Entry base =
         isDeleted
             ? Objects.requireNonNull(directory.get(EntryId.BASE))
@@ -65,7 +66,9 @@ final class ShowDeleted {
       audit.trail.tests(filter, base, true);
     }
     Matches found = new Matches(directory, base, scope, filter, access, null, false);
-    found.addDeleted(deleted, isDeleted);
+    found.addDeleted(
+        new DeletedEntries(directory, Objects.requireNonNullElse(deletedBase, base), scope),
+        isDeleted);
     found.filterBytes = request.size();
     return found;
   }

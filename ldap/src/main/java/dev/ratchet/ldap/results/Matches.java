@@ -4,6 +4,7 @@ import com.unboundid.ldap.sdk.LDAPException;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.published.Dependence;
+import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.schema.Filter;
@@ -33,6 +34,7 @@ public final class Matches {
   /** That of the first page. */
   public final ReadTrail trail;
 
+  private final Directory directory;
   private final Cursor cursor;
   private final Filter filter;
   private final long begunAtUsn;
@@ -42,6 +44,9 @@ public final class Matches {
 
   /** Whether the live entries are over, and the deleted ones have begun. */
   private boolean inBin;
+
+  /** Reads the last match of the bin, if that has been undeleted. */
+  private @Nullable Cursor returned;
 
   public Matches(
       Directory directory,
@@ -55,11 +60,15 @@ public final class Matches {
     this.trail = access.trail();
     this.filter = filter;
     this.begunAtUsn = directory.appliedUsn();
-    this.cursor =
-        directory.search(
-            base, scope, access.forIndexes(filter), (entry, _) -> passes(entry, filter));
+    this.directory = directory;
+    this.cursor = search(base, scope);
     this.sorted =
         sorter == null ? null : new SortedMatches(directory, filter, cursor, sorter, wantsFirstFew);
+  }
+
+  private Cursor search(Entry base, Scope scope) {
+    return directory.search(
+        base, scope, filter, Access.of(asked -> access.forIndexes(asked), this::passes));
   }
 
   /** A sort sends its entries too long after it reads them to gain from this. */
@@ -126,30 +135,42 @@ public final class Matches {
   /** It comes without secrets, which no filter can test either. */
   private @Nullable Entry nextDeleted(DeletedEntries bin) {
     inBin = true;
-    Entry kept = putBack == NONE ? bin.next() : bin.get(putBack);
+    DeletedEntries.Found found = putBack == NONE ? bin.next() : bin.inScope(putBack);
     putBack = NONE;
     if (RowWatch.CURRENT.orElse(RowWatch.NONE) instanceof Dependence dependence) {
       dependence.onEverything();
     }
-    if (kept == null || !access.follows(kept)) {
+    returned = found != null && found.isLive() ? search(found.entry(), Scope.BASE) : null;
+    if (returned != null) {
+      return returned.next();
+    } else if (found == null || !access.follows(found.entry())) {
       return null;
     }
+    Entry kept = found.entry();
     Entry entry = kept.without(held -> ReadAccess.secret(kept.schema().attr(held.name()).type()));
     return access.matches(filter, entry) ? entry : null;
   }
 
   /** See {@link Cursor#read}. The entry is the one that {@link #next} just returned. */
   public boolean read(Entry entry, Consumer<Entry> reader, Runnable undo) {
-    if (inBin) {
+    Cursor source = inBin ? returned : cursor;
+    if (source == null) {
       reader.accept(entry);
-      return true;
+    } else if (!source.read(entry, reader, undo)) {
+      return false;
     }
-    return cursor.read(entry, reader, undo);
+    if (deleted != null && !inBin) {
+      deleted.passOver(entry.id());
+    }
+    return true;
   }
 
   /** Makes the entry that {@link #next} just returned the next one again. */
   public void putBack(Entry entry) {
     putBack = entry.id();
+    if (deleted != null) {
+      deleted.putBack(putBack);
+    }
   }
 
   public Filter filter() {
@@ -167,8 +188,8 @@ public final class Matches {
         + (deleted == null ? 0 : deleted.heldBytes());
   }
 
-  private boolean passes(Entry entry, Filter test) {
+  private boolean passes(Entry entry) {
     ReadAccess rights = access;
-    return rights.entry(entry) && rights.matches(test, entry);
+    return rights.entry(entry) && rights.matches(filter, entry);
   }
 }
