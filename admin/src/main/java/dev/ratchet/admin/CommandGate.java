@@ -11,9 +11,13 @@ import dev.ratchet.admin.console.CommandRights;
 import dev.ratchet.admin.console.CommandTickets;
 import dev.ratchet.admin.http.AdminRequest;
 import dev.ratchet.admin.http.HttpRefusal;
+import dev.ratchet.admin.http.Reply;
+import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.policy.Role;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** Every request of a command passes here: it is held against the person's roles, and audited. */
 record CommandGate(AdminSessions sessions, CommandTickets tickets, CommandAudit audit) {
@@ -54,10 +58,20 @@ record CommandGate(AdminSessions sessions, CommandTickets tickets, CommandAudit 
             asked(request));
         throw new HttpRefusal(403, person.dn() + " has no role for this, or can no longer sign in");
       }
-      return audited(request, person.dn(), "", answer);
-    } else if (!sessions.holdsSecret(request) || isOfServer(request)) {
+      Caller caller = tickets.caller(request);
+      return whileAllowed(
+          audited(request, person.dn(), "", answer),
+          () -> CommandRights.allowRoute(tickets.rolesHere(caller), request.route()));
+    } else if (!sessions.holdsSecret(request)) {
       return answer.make();
     }
+    return whileAllowed(
+        isOfServer(request) ? answer.make() : withSecret(request, answer),
+        () -> sessions.holdsSecret(request));
+  }
+
+  private Object withSecret(AdminRequest request, Answer answer) throws IOException {
+    String client = request.client().address();
     String actor = "operator:" + ServedDirectory.operatorOf(request);
     // A change that names no command counts by itself.
     String begins = request.header(ClusterAccess.BEGINS_HEADER);
@@ -66,6 +80,24 @@ record CommandGate(AdminSessions sessions, CommandTickets tickets, CommandAudit 
       audit.secretUsed(client, actor, words(request), begins.equals(ClusterAccess.UNATTENDED));
     }
     return audited(request, actor, "; with the cluster secret", answer);
+  }
+
+  /** An answer that is streamed may take hours, so its caller is judged again as it goes. */
+  private static Object whileAllowed(Object answer, BooleanSupplier allowed) {
+    return answer instanceof Reply stream ? stream.onlyWhile(allowed) : answer;
+  }
+
+  /** Names the caller, and refuses any who is not an administrator now. */
+  String administrator(AdminRequest request) {
+    if (request.ticket().isEmpty()) {
+      sessions.requireAdministrator(request);
+      return sessions.holdsSecret(request) ? "" : sessions.reader(request).dn();
+    }
+    Person person = tickets.judge(request);
+    if (!person.roles().contains(Role.ADMINISTRATOR)) {
+      throw new HttpRefusal(403, "only an administrator may send so large a request");
+    }
+    return person.dn();
   }
 
   private static boolean isOfServer(AdminRequest request) {

@@ -111,6 +111,11 @@ final class Routes implements HttpPort.Handler {
   }
 
   @Override
+  public String administrator(AdminRequest head) {
+    return gate.administrator(head);
+  }
+
+  @Override
   public void handle(AdminRequest request, AdminResponse response) {
     try {
       response.send(

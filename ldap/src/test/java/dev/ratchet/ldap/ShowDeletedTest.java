@@ -97,6 +97,24 @@ class ShowDeletedTest extends OneClinic {
   }
 
   @Test
+  void theNextPageNeedsTheRoleToo() throws Exception {
+    admin.add(
+        "dn: cn=brief,cn=config",
+        "objectClass: ratchetAccessRule",
+        "ratchetRole: reader",
+        "member: " + Clinic.user(3));
+    try (LDAPConnection reader = clinic.as(3)) {
+      SearchResult first =
+          search(reader, WARD, SearchScope.SUB, "(&)", new SimplePagedResultsControl(1));
+      admin.delete("cn=brief,cn=config");
+      Control next =
+          new SimplePagedResultsControl(9, SimplePagedResultsControl.get(first).getCookie());
+      assertThatThrownBy(() -> search(reader, WARD, SearchScope.SUB, "(&)", next))
+          .hasFieldOrPropertyWithValue("resultCode", ResultCode.INSUFFICIENT_ACCESS_RIGHTS);
+    }
+  }
+
+  @Test
   void theRoleAndTheReadRulesHold() throws LDAPException {
     try (LDAPConnection reader = clinic.as(READER);
         LDAPConnection other = clinic.as(2)) {

@@ -16,10 +16,13 @@ import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -74,15 +77,7 @@ class PersonsTest {
       assertListsAreAudited(cluster);
 
       // The name that a command gives itself opens no route.
-      AdminClient posing =
-          new AdminClient(
-              new PersonProof(
-                  new CommandSignIn(
-                      "operator", "operator-password", new Invocation("status", "", "", false)),
-                  cluster.lab().credentials().resolve("ca.crt")),
-              Cluster.PATIENCE,
-              _ -> {},
-              Invocation.NONE);
+      AdminClient posing = signedIn(cluster, "operator");
       String url = cluster.lab().server("s0").consoleUrl();
       for (String path :
           List.of("export", "backup", "entry?dn=", "history?by=x", "desk/accounts?text=a")) {
@@ -210,6 +205,45 @@ class PersonsTest {
             .doesNotContain("555-01", "mobile");
       }
     }
+  }
+
+  @Test
+  void anExportEndsAndNoLargeRequestIsKeptOnceThePersonIsDisabled() throws IOException {
+    try (Cluster cluster = clusterWithRoles()) {
+      StringBuilder photos = new StringBuilder();
+      byte[] photo = new byte[1 << 20];
+      for (int i = 0; i < 32; i++) {
+        new Random(i).nextBytes(photo);
+        photos.append(
+            "dn: %s\nchangetype: add\nobjectClass: inetOrgPerson\ncn: p\nsn: p\njpegPhoto:: %s\n\n"
+                .formatted(dn("p" + i), Base64.getEncoder().encodeToString(photo)));
+      }
+      cluster.modify("s0", photos.toString()).ok();
+      String url = cluster.lab().server("s0").consoleUrl();
+      AdminClient administrator = signedIn(cluster, "administrator");
+      assertThatIOException()
+          .isThrownBy(() -> signedIn(cluster, "monitor").bytes(url, "hashes", photo))
+          .withMessageContaining("only an administrator");
+
+      try (InputStream export = administrator.download(url, "export").body()) {
+        export.skipNBytes(photo.length);
+        cluster.ratchet("user", "disable", "administrator", "--wait").ok();
+        assertThatIOException().isThrownBy(() -> export.skipNBytes(24L * photo.length));
+      }
+      assertThatIOException()
+          .isThrownBy(() -> administrator.bytes(url, "hashes", photo))
+          .withMessageContaining("only an administrator");
+    }
+  }
+
+  private static AdminClient signedIn(Cluster cluster, String name) throws IOException {
+    return new AdminClient(
+        new PersonProof(
+            new CommandSignIn(name, name + "-password", new Invocation("status", "", "", false)),
+            cluster.lab().credentials().resolve("ca.crt")),
+        Cluster.PATIENCE,
+        _ -> {},
+        Invocation.NONE);
   }
 
   private void assertListsAreAudited(Cluster cluster) throws IOException {

@@ -102,7 +102,7 @@ public final class AdminSessions {
       }
       if (proof != null) {
         return new Session(
-            open.add(proof),
+            open.add(caller.dn(), proof),
             caller.dn(),
             replicas.self().name(),
             administers(proof),
@@ -123,7 +123,7 @@ public final class AdminSessions {
     return bind(given, clientAddress, security, directory) instanceof Caller caller
             && !caller.mustChangePassword()
             && proofOfRole(caller, List.of(ADMINISTRATOR), security) instanceof Proof proof
-        ? new Voucher(open.add(proof), caller.dn())
+        ? new Voucher(open.add(caller.dn(), proof), caller.dn())
         : Voucher.REFUSED;
   }
 
@@ -176,7 +176,8 @@ public final class AdminSessions {
           403,
           "This server is not serving yet, and that is not an administrator's name and password. The help desk can sign in on another server.");
     }
-    return new Voucher(open.add(new Proof.Borrowed(guarantee)), guarantee.voucher().dn());
+    String dn = guarantee.voucher().dn();
+    return new Voucher(open.add(dn, new Proof.Borrowed(guarantee)), dn);
   }
 
   /** Tells a server at the gate whether a session that it has borrowed still holds. */

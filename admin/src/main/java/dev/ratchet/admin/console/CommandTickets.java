@@ -116,6 +116,11 @@ public record CommandTickets(
     return open(request.ticket()).orElseThrow(CommandTickets::outOfDate).caller;
   }
 
+  /** For a request that is under way. A server that has stopped serving knows of none. */
+  public List<Role> rolesHere(Caller caller) {
+    return server.security().map(security -> rolesOf(caller, security)).orElse(List.of());
+  }
+
   private static List<Role> rolesOf(Caller caller, Security security) {
     return security.readAccess(caller).rights().grants().rules().stream().map(Rule::role).toList();
   }

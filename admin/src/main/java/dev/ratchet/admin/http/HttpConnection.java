@@ -34,14 +34,10 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
-  /**
-   * Room for a copy of the largest entry, and of as large a group as the heap can compare. A member
-   * takes 39 bytes here, and about ten times that while it is compared.
-   */
-  private static final int MAX_ADMINISTRATOR_BODY_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 32, 32 << 20, 512 << 20);
-
   static final int MAX_STRANGER_BODY_BYTES = 16 << 10;
+
+  /** For whoever seems to be signed in. More needs an administrator's rights, and room. */
+  static final int MAX_SMALL_BODY_BYTES = 512 << 10;
 
   /** For a whole request to arrive, and for a stranger's answer to be taken. */
   private static final Duration PATIENCE = Duration.ofSeconds(40);
@@ -54,6 +50,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable AdminRequest head;
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private long bodyBytes;
+  private long bodyLimit;
+  private @Nullable HttpRefusal refusal;
+  private @Nullable Runnable judging;
+  private BodyRoom.@Nullable Claim claim;
 
   /** Set from a request's last byte until its answer's last byte has left. */
   private @Nullable Runnable answering;
@@ -113,20 +113,62 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     if (part instanceof HttpContent content && head instanceof AdminRequest request) {
-      int limit = servesAdministrator() ? MAX_ADMINISTRATOR_BODY_BYTES : MAX_STRANGER_BODY_BYTES;
       bodyBytes += content.content().readableBytes();
-      if (bodyBytes <= limit) {
+      if (bodyBytes <= bodyLimit) {
         body.writeBytes(ByteBufUtil.getBytes(content.content()));
+      } else if (refusal == null) {
+        refusal = new HttpRefusal(413, "this request may have at most " + bodyLimit + " bytes");
       }
       if (part instanceof LastHttpContent) {
         lastAnswer = !HttpUtil.isKeepAlive(request.head());
-        if (bodyBytes > limit) {
-          refuse(413, "this request may have at most " + limit + " bytes");
+        if (refusal != null) {
+          refuse(refusal.code(), String.valueOf(refusal.getMessage()));
         } else {
           answer(request.withContent(body.toByteArray()));
         }
+      } else if (claim == null && servesAdministrator() && 2 * bodyBytes > MAX_SMALL_BODY_BYTES) {
+        // What the port has read already still fits.
+        claimRoom(request);
       }
     }
+  }
+
+  /** It reads no more until the sender has been judged, and has room. */
+  private void claimRoom(AdminRequest request) {
+    long declared = HttpUtil.getContentLength(request.head(), (long) port.room.largest);
+    if (declared <= MAX_SMALL_BODY_BYTES) {
+      return;
+    }
+    long bytes = Math.min(declared, port.room.largest);
+    channel.config().setAutoRead(false);
+    cancelDeadline();
+    BodyRoom.Claim made =
+        port.room.new Claim(bytes, () -> readOn(request, () -> bodyLimit = bytes));
+    claim = made;
+    Runnable judge =
+        () -> {
+          try {
+            made.makeFor(port.handler().administrator(request));
+          } catch (RuntimeException e) {
+            HttpRefusal why = e instanceof HttpRefusal it ? it : new HttpRefusal(503, e.toString());
+            readOn(request, () -> refusal = why);
+          }
+        };
+    judging = judge;
+    port.execute(lane, judge);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void readOn(AdminRequest request, Runnable first) {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          if (head == request && channel.isActive()) {
+            first.run();
+            restartDeadline();
+            channel.config().setAutoRead(true);
+          }
+        });
   }
 
   @Override
@@ -144,8 +186,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void channelInactive(ChannelHandlerContext context) {
     clientLeft = true;
     cancelDeadline();
-    if (answering != null) {
-      port.withdraw(lane, answering);
+    if (judging != null) {
+      var _ = port.withdraw(Lane.ADMINISTRATOR, judging);
+    }
+    // A handler that has begun keeps its request, and ends the claim itself.
+    if ((answering == null || port.withdraw(lane, answering)) && claim != null) {
+      claim.end();
     }
   }
 
@@ -168,6 +214,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 OptionalLong.of(System.nanoTime())));
     head = request;
     lane = port.begin(this, request);
+    bodyLimit = servesAdministrator() ? MAX_SMALL_BODY_BYTES : MAX_STRANGER_BODY_BYTES;
     if (HttpUtil.is100ContinueExpected(begun)) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -194,13 +241,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     head = null;
     body = new ByteArrayOutputStream();
     bodyBytes = 0;
-    answering = () -> responder.accept(response);
+    refusal = null;
+    channel.config().setAutoRead(true);
+    BodyRoom.Claim held = claim;
+    answering =
+        () -> {
+          try {
+            responder.accept(response);
+          } finally {
+            if (held != null) {
+              held.end();
+            }
+          }
+        };
     port.execute(lane, answering);
   }
 
   private void answered(long sentNanos) {
     earliestNanos = sentNanos;
     answering = null;
+    claim = null;
+    judging = null;
     lane = Lane.PUBLIC;
     if (lastAnswer) {
       channel.close();

@@ -70,9 +70,15 @@ public final class HttpPort implements AutoCloseable {
     /** Called on the port's thread, before the body has arrived. */
     Lane lane(AdminRequest head);
 
+    /** Names the sender of a large body before that is read, or throws if she may send none. */
+    default String administrator(AdminRequest head) {
+      throw new HttpRefusal(413, "this server takes no large request");
+    }
+
     void handle(AdminRequest request, AdminResponse response);
   }
 
+  final BodyRoom room;
   private final Handler handler;
   private final EventLoopGroup loop =
       new MultiThreadIoEventLoopGroup(
@@ -83,6 +89,11 @@ public final class HttpPort implements AutoCloseable {
   private final SequencedSet<HttpConnection> connections = new LinkedHashSet<>();
 
   public HttpPort(Handler handler) {
+    this(handler, new BodyRoom(BodyRoom.MAX_BODY_BYTES));
+  }
+
+  HttpPort(Handler handler, BodyRoom room) {
+    this.room = room;
     this.handler = handler;
   }
 
@@ -141,7 +152,7 @@ public final class HttpPort implements AutoCloseable {
     return full ? Lane.PUBLIC : lane;
   }
 
-  /** A connection has one task at a time and withdraws it on closing, which bounds the queues. */
+  /** A connection has one answer at a time and withdraws it on closing, which bounds the queues. */
   void execute(Lane lane, Runnable task) {
     if (lane == Lane.INSTANT) {
       loop.execute(task); // After the present read, so that requests sent ahead count as such.
@@ -150,10 +161,9 @@ public final class HttpPort implements AutoCloseable {
     }
   }
 
-  void withdraw(Lane lane, Runnable task) {
-    if (workers.get(lane) instanceof ThreadPoolExecutor pool) {
-      pool.remove(task);
-    }
+  /** False if it has begun. */
+  boolean withdraw(Lane lane, Runnable task) {
+    return workers.get(lane) instanceof ThreadPoolExecutor pool && pool.remove(task);
   }
 
   @Override

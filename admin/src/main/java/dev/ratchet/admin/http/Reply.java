@@ -3,10 +3,12 @@ package dev.ratchet.admin.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.platform.Json;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** A response. */
 public record Reply(int code, String type, Map<String, List<String>> headers, Body body) {
@@ -39,6 +41,25 @@ public record Reply(int code, String type, Map<String, List<String>> headers, Bo
 
   public Reply withHeader(String name, String value) {
     return new Reply(code, type, Map.of(name, List.of(value)), body);
+  }
+
+  /** The same, but it is cut short once the caller may no longer have it. */
+  public Reply onlyWhile(BooleanSupplier allowed) {
+    return new Reply(
+        code,
+        type,
+        headers,
+        sink ->
+            body.writeTo(length ->
+                new FilterOutputStream(sink.open(length)) {
+                  @Override
+                  public void write(byte[] bytes, int offset, int count) throws IOException {
+                    if (!allowed.getAsBoolean()) {
+                      throw new IOException("the caller has lost the right to this");
+                    }
+                    out.write(bytes, offset, count);
+                  }
+                }));
   }
 
   public static Reply json(int code, Object value) {

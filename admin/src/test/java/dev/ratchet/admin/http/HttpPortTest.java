@@ -8,6 +8,7 @@ import dev.ratchet.admin.http.HttpPort.Lane;
 import dev.ratchet.write.Pauses;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -21,6 +22,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,13 +31,16 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 final class HttpPortTest implements HttpPort.Handler {
   private static final int MEBIBYTE = 1 << 20;
+  private static final int LARGEST = 32 * MEBIBYTE;
 
-  private final HttpPort port = new HttpPort(this);
+  private final HttpPort port = new HttpPort(this, new BodyRoom(LARGEST));
   private final List<Socket> clients = new ArrayList<>();
   private final CountDownLatch release = new CountDownLatch(1);
   private final CompletableFuture<Integer> streamedMebibytes = new CompletableFuture<>();
   private final AtomicInteger handled = new AtomicInteger();
   private final BlockingQueue<WaitingClient> senders = new LinkedBlockingQueue<>();
+  private final AtomicInteger judged = new AtomicInteger();
+  private volatile boolean allowed = true;
   private int number;
 
   @BeforeEach
@@ -60,6 +65,15 @@ final class HttpPortTest implements HttpPort.Handler {
   }
 
   @Override
+  public String administrator(AdminRequest head) {
+    judged.incrementAndGet();
+    if (head.bearerToken().equals("barred")) {
+      throw new HttpRefusal(403, "barred");
+    }
+    return head.bearerToken();
+  }
+
+  @Override
   public void handle(AdminRequest request, AdminResponse response) {
     senders.add(request.client());
     handled.incrementAndGet();
@@ -69,7 +83,7 @@ final class HttpPortTest implements HttpPort.Handler {
       }
       response.send(
           switch (request.path()) {
-            case "/endless" -> new Reply(200, Reply.BINARY, this::endless);
+            case "/endless" -> new Reply(200, Reply.BINARY, this::endless).onlyWhile(() -> allowed);
             case "/broken" ->
                 new Reply(
                     200,
@@ -145,6 +159,65 @@ final class HttpPortTest implements HttpPort.Handler {
     assertThat(ask("POST / HTTP/1.0\r\n" + rest)).startsWith("HTTP/1.1 413");
     assertThat(ask("POST / HTTP/1.0\r\nAuthorization: Bearer x\r\n" + rest))
         .endsWith(size + " bytes");
+  }
+
+  @Test
+  void aLargeBodyIsKeptOnlyOnceItsSenderHasBeenJudged() throws Exception {
+    assertThat(post("/", "barred", MEBIBYTE).get()).startsWith("HTTP/1.1 403");
+    assertThat(handled).hasValue(0);
+    assertThat(post("/", "ann", MEBIBYTE).get()).endsWith(MEBIBYTE + " bytes");
+    assertThat(post("/", "ann", LARGEST + 1).get()).startsWith("HTTP/1.1 413");
+  }
+
+  @Test
+  void oneSendersLargeBodiesWaitForEachOtherAndLeaveRoomForAnother() throws Exception {
+    int size = LARGEST / 2 + 1;
+    List<CompletableFuture<String>> own =
+        Stream.generate(() -> post("/wait", "ann", size)).limit(3).toList();
+    awaitHandled(1);
+    while (judged.get() < own.size()) {
+      LockSupport.parkNanos(1_000_000);
+    }
+
+    assertThat(post("/", "bob", size).get()).endsWith(size + " bytes");
+    assertThat(handled).hasValue(2);
+    release.countDown();
+    assertThat(own).allSatisfy(each -> assertThat(each.get()).endsWith(size + " bytes"));
+  }
+
+  @Test
+  void aSenderWhoHangsUpLeavesHerRoom() throws Exception {
+    String head = "POST / HTTP/1.0\r\nAuthorization: Bearer ann\r\nContent-Length: ";
+    send(head + LARGEST + "\r\n\r\n" + "x".repeat(16 * MEBIBYTE)).close();
+    assertThat(post("/", "ann", MEBIBYTE).get()).endsWith(MEBIBYTE + " bytes");
+  }
+
+  @Test
+  void aStreamEndsWithItsCallersRight() throws IOException {
+    Socket client = send("GET /endless HTTP/1.1\r\nAuthorization: Bearer x\r\n\r\n");
+    client.getInputStream().skipNBytes(MEBIBYTE);
+    allowed = false;
+    assertThat(answer(client)).hasSizeLessThan(64 * MEBIBYTE).doesNotEndWith("0\r\n\r\n");
+  }
+
+  private CompletableFuture<String> post(String path, String token, int bytes) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (Socket client = new Socket(InetAddress.getLoopbackAddress(), number)) {
+            String head =
+                "POST %s HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                    .formatted(path, token, bytes);
+            client.getOutputStream().write(head.getBytes(US_ASCII));
+            byte[] zeros = new byte[MEBIBYTE];
+            for (int left = bytes; left > 0; left -= MEBIBYTE) {
+              client.getOutputStream().write(zeros, 0, Math.min(left, MEBIBYTE));
+            }
+            return answer(client);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        Thread::startVirtualThread);
   }
 
   @Test

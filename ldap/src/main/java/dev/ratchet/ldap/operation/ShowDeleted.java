@@ -26,9 +26,7 @@ final class ShowDeleted {
     access.renew();
     LDAPException refusal = null;
     if (!access.followsChanges()) {
-      refusal =
-          new LDAPException(
-              ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "deleted entries need the role reader");
+      refusal = DeletedEntries.needsRole();
     } else if (run.relay() != null
         || request.has(RequestControl.SORT)
         || request.has(RequestControl.VIRTUAL_LIST)) {

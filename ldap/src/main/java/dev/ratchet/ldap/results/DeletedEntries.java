@@ -2,6 +2,8 @@ package dev.ratchet.ldap.results;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.index.IdSet;
@@ -36,6 +38,11 @@ public final class DeletedEntries {
     this.directory = directory;
     this.base = base;
     this.scope = scope;
+  }
+
+  public static LDAPException needsRole() {
+    return new LDAPException(
+        ResultCode.INSUFFICIENT_ACCESS_RIGHTS, "deleted entries need the role reader");
   }
 
   /** The deleted entry that last had this name, if the caller may see it. */

@@ -117,7 +117,9 @@ public final class Matches {
 
   /** Does a bounded amount of work. Null means "call again", unless {@link #done}. */
   public @Nullable Entry next() throws LDAPException {
-    if (deleted != null && (inBin || (putBack == NONE && cursor.done()))) {
+    if (deleted != null && !access.followsChanges()) {
+      throw DeletedEntries.needsRole();
+    } else if (deleted != null && (inBin || (putBack == NONE && cursor.done()))) {
       return nextDeleted(deleted);
     } else if (putBack != NONE) {
       long id = putBack;
