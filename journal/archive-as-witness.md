@@ -47,9 +47,20 @@ A disk that goes on without saved writes uses their USNs again, so it needs a ne
 A server that the command did not reach sees the new mark at its gate, and takes a new ID too. At first it also needed the archive's word, [which came too late](bugs/restored-disk-that-misses-the-reopen-keeps-its-id.md).
 A `reopen` while the archive is out of reach marks nothing. Most often the power was cut and nothing is lost, and the archive then goes on without a gap. If something was lost, it reports that as before.
 
+## An archive that acts as a person
+
+A closed server has no entries that it could trust with a password, so such an archive was at first no witness.
+
+| Option | Verdict |
+|---|---|
+| The ledger holds the hash of a key that the archive makes | No. Only the replica's thread can read that, so the port would have to take a stranger's large request before it knows the sender. |
+| Derive the key from the password, or mask it with that | No. Whoever has the folder could then guess an administrator's password with no lockout. |
+| **A pass that is made from the cluster secret** | Chosen. The archive fetches it while it is signed in, and keeps it in its folder. It opens only the witness's two routes. |
+
+A rotation while the archive is stopped voids the pass, so a power cut before its return needs an operator. An administrator who has left keeps a pass until the next rotation.
+
 ## What it cannot do
 
-- An archive that signs in as a person is no witness, since a closed server has no entries that it could trust with a password. It leaves a mark that says so, or each power cut would need an operator.
 - A folder that went back together with the disks objects to nothing. One that is empty, or older than the ledger's mark, [gives no word](bugs/empty-archive-opens-restored-disks.md). So a power cut just after the archive's folder was replaced needs an operator.
 - A disk that went back by less than about two seconds, and is then cut off, may open without writes that another site holds.
 - A site that restarts while it is cut off from all others and from the archive cannot know that they kept running. Before, it opened. Now it waits, which is the price of the rule.

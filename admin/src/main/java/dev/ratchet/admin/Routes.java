@@ -106,7 +106,10 @@ final class Routes implements HttpPort.Handler {
       case "GET /live" -> Lane.INSTANT;
       case "GET /ready" -> asksForWrites(head) ? Lane.READINESS : Lane.INSTANT;
       case "POST /api/sign-in", "POST /api/command/sign-in" -> Lane.SIGN_IN;
-      default -> sessions.knows(head) ? Lane.ADMINISTRATOR : Lane.PUBLIC;
+      default ->
+          sessions.knows(head) || new ArchiveHearing(server, replicas).admits(head)
+              ? Lane.ADMINISTRATOR
+              : Lane.PUBLIC;
     };
   }
 
@@ -163,6 +166,8 @@ final class Routes implements HttpPort.Handler {
         sessions.signOut(request);
         yield new Note("Signed out.");
       }
+      case String _ when new ArchiveHearing(server, replicas).admits(request) ->
+          new ArchiveHearing(server, replicas).answer(request);
       case String _ when route.contains(" /api/desk/") ->
           gate.pass(request, () -> new DeskRoutes(served).answer(request));
       default ->
@@ -322,8 +327,9 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/archive/standing" -> new ArchiveSupply(server, replicas).standing(request);
       case "POST /api/archive/changes" ->
           new ArchiveSupply(server, replicas).changes(request, () -> sessions.caller(request));
-      case "POST /api/archive/compare" -> new ArchiveHearing(server, replicas).compare(request);
-      case "POST /api/archive/testimony" -> new ArchiveHearing(server, replicas).hear(request);
+      case "GET /api/archive/pass" -> new ArchiveHearing(server, replicas).pass();
+      case "POST /api/archive/compare", "POST /api/archive/testimony" ->
+          new ArchiveHearing(server, replicas).answer(request);
       case "POST /api/archive/retire" -> new ArchiveSupply(server, replicas).retire();
       case "POST /api/backup/done" -> new SafeguardMarks(replicas).noteBackup();
       case "GET /api/export" ->

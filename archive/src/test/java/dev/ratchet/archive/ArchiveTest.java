@@ -438,6 +438,18 @@ class ArchiveTest extends ArchiveRig {
   }
 
   @Test
+  void oldFilesGoThoughNoNewBackupCanBeTaken() throws IOException {
+    read(0);
+    backUp();
+    cluster.now += 2 * DAY.toMillis();
+    read(0);
+    cluster.nodes.forEach(node -> node.down = true);
+    assertThatThrownBy(this::backUp).hasMessageContaining("it is down");
+    assertThat(files(".backup")).hasSize(1);
+    assertThat(restore(null).writes()).isEmpty();
+  }
+
+  @Test
   void aBackupThatIsDatedInTheFutureDoesNotStopTheRetention() throws IOException {
     long normal = cluster.now;
     cluster.now = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();

@@ -40,6 +40,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
@@ -51,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  * Two sites of two servers, which have journals and clocks and no entries. A site's share at once.
  */
 final class MockCluster implements Servers {
+  private static final String ID = "mock";
   static final long START = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
 
   /** {@code causes} are all that its server had. */
@@ -242,8 +244,8 @@ final class MockCluster implements Servers {
   }
 
   @Override
-  public String cluster() {
-    return "mock";
+  public Optional<String> cluster() {
+    return Optional.of(ID);
   }
 
   @Override
@@ -255,7 +257,7 @@ final class MockCluster implements Servers {
   public Standing standing(String url, Standing.Question question) throws IOException {
     Node node = reach(url);
     return new Standing(
-        cluster(),
+        ID,
         timeline,
         node.run,
         ++now + node.skewMillis,
@@ -324,15 +326,14 @@ final class MockCluster implements Servers {
   @Override
   public InputStream backup(String url) throws IOException {
     Path data = Files.createTempDirectory(scratch, "server");
-    try (DataDirectory directory =
-            new DataDirectory(data, cluster(), DiskLimits.of(Long.MAX_VALUE, 0));
+    try (DataDirectory directory = new DataDirectory(data, ID, DiskLimits.of(Long.MAX_VALUE, 0));
         FileDisk disk = directory.open(directory.current(), JournalListener.NONE)) {
       disk.journal()
           .append(new Batch(0, now, List.copyOf(reach(url).journal), List.of(), List.of(), null));
       disk.journal().awaitSync();
     }
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    BackupFile.write(new BackupFile.Manifest(cluster(), url, "", List.of()), data, _ -> out);
+    BackupFile.write(new BackupFile.Manifest(ID, url, "", List.of()), data, _ -> out);
     return new ByteArrayInputStream(out.toByteArray());
   }
 }

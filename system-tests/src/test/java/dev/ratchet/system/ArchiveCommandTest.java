@@ -1,13 +1,20 @@
 package dev.ratchet.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.ratchet.admin.api.Invocation;
+import dev.ratchet.admin.api.Messages.CommandSignIn;
+import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.admin.client.PersonProof;
+import dev.ratchet.admin.client.Proof;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -49,20 +56,29 @@ class ArchiveCommandTest {
   }
 
   private void startTheArchive(Path folder, Path key) throws IOException {
+    awaitInStep(launch(folder, "--to", key + ".pub"));
+  }
+
+  private static void awaitInStep(Path log) {
+    Cluster.eventually(() -> assertThat(Files.readString(log)).contains("In step"));
+  }
+
+  /** Returns its log. */
+  private Path launch(Path folder, Object... options) throws IOException {
     Path log = Files.createTempFile(scratch, "archive", ".log");
+    List<Object> command =
+        List.of(
+            Programs.ROOT.resolve("ratchet"),
+            "archive",
+            folder,
+            "--lab",
+            cluster.lab().directory());
     archive =
-        new ProcessBuilder(
-                Programs.ROOT.resolve("ratchet").toString(),
-                "archive",
-                folder.toString(),
-                "--to",
-                key + ".pub",
-                "--lab",
-                cluster.lab().directory().toString())
+        new ProcessBuilder(Stream.of(Cluster.join(command, options)).map(String::valueOf).toList())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
             .start();
-    Cluster.eventually(() -> assertThat(Files.readString(log)).contains("In step"));
+    return log;
   }
 
   private static String edit(String group, String how, String attribute, String value) {
@@ -95,6 +111,103 @@ class ArchiveCommandTest {
           .filter(file -> !file.getFileName().toString().startsWith("marker-"))
           .toList();
     }
+  }
+
+  private Outcome restoreWhole(Path folder, Object... options) throws IOException {
+    for (var server : cluster.lab().servers()) {
+      cluster.lab("kill", server.name()).ok();
+      Path home = cluster.lab().directory().resolve(server.name());
+      Files.move(home.resolve("data"), home.resolve("data.old"));
+    }
+    Path config = cluster.lab().directory().resolve("s0/ratchet.conf");
+    return Programs.ratchet(
+        Cluster.join(
+            List.of("restore", "--whole", "--archive", folder, "--config", config), options));
+  }
+
+  @Test
+  void theLastServerWithWhatAStoppedArchiveLacksIsNotSafeToRevert() throws Exception {
+    cluster = Cluster.up();
+    Path folder = scratch.resolve("archive");
+    awaitInStep(launch(folder));
+    killTheArchive();
+    for (String server : List.of("s0", "s1")) {
+      cluster.lab().snapshot(server, "weekly");
+      Cluster.eventually(() -> cluster.ratchet("status", "--safe-to-revert", server).ok());
+      cluster.lab("revert", server, "weekly").ok();
+      cluster.awaitServing(server);
+    }
+    Cluster.eventually(() ->
+        cluster.ratchet("status", "--safe-to-revert", "s2").failsWith("the archive is behind"));
+    awaitInStep(launch(folder));
+    Cluster.eventually(() -> cluster.ratchet("status", "--safe-to-revert", "s2").ok());
+  }
+
+  @Test
+  void anArchiveThatActsAsAPersonIsAWitnessAndIsMissedAfterARestore() throws Exception {
+    cluster = Cluster.up("--servers", 2);
+    Path folder = scratch.resolve("archive");
+    Path password = Files.writeString(scratch.resolve("password"), cluster.lab().adminPassword());
+    Object[] person = {"--as", "cn=admin," + Cluster.BASE, "--password-file", password};
+    // The groups name both before they exist.
+    cluster.modify("s0", GROUPS + People.add("ann") + People.add("bob")).ok();
+    awaitInStep(launch(folder, person));
+    String noArchive = "ratchet_archive_in_step_timestamp_seconds 0";
+    Cluster.eventually(() -> assertThat(cluster.metrics("s1")).doesNotContain(noArchive));
+    cluster.lab().snapshot("s0", "old");
+    cluster.lab().snapshot("s1", "old");
+    killTheArchive();
+    Instant moment = Instant.now().plusMillis(1);
+    Cluster.eventually(() -> assertThat(Instant.now()).isAfter(moment));
+    cluster
+        .modify(
+            "s0",
+            edit("staff", "delete", "member", People.dn("ann"))
+                + expiry("add", 2991, People.dn("bob"))
+                + People.replace("ann", "pwdStartTime", "29910101000000Z")
+                + People.replace("bob", "oathSecret", "twenty-bytes-of-code"))
+        .ok();
+    awaitInStep(launch(folder, person));
+    killTheArchive();
+    cluster.lab("kill", "s0", "s1").ok();
+    putBackBlocks("s0", "old");
+    putBackBlocks("s1", "old");
+    cluster.lab("start", "s0", "s1").ok();
+    cluster.awaitStatus("only the archive can tell");
+    launch(folder, person);
+    cluster.awaitStatus("The archive has saved writes");
+    killTheArchive();
+
+    AdminClient stranger =
+        new AdminClient(
+            new PersonProof(
+                new CommandSignIn("", "", Invocation.NONE),
+                cluster.lab().credentials().resolve("ca.crt")),
+            Cluster.PATIENCE,
+            _ -> {},
+            Invocation.NONE);
+    String url = cluster.lab().server("s0").consoleUrl();
+    String pass = Files.readString(folder.resolve("witness.pass"));
+    assertThatIOException()
+        .isThrownBy(() -> stranger.showing(pass).bytes(url, "status", null))
+        .isInstanceOf(Proof.Refused.class);
+    assertThatIOException()
+        .isThrownBy(() ->
+            stranger.showing(pass + "0").bytes(url, "archive/compare", Map.of("base64", "AA==")))
+        .isInstanceOf(Proof.Refused.class);
+
+    assertThat(restoreWhole(folder, "--until", moment).ok())
+        .contains(
+            "cn=staff," + Cluster.BASE + "  member removed: " + People.dn("ann"),
+            "expire at 2991-01-01T00:00:00Z: " + People.dn("bob"),
+            People.dn("ann") + "  pwdStartTime set to 2991",
+            People.dn("bob") + "  oathSecret changed")
+        .doesNotContain("twenty-bytes");
+    cluster.lab("start", "s0", "s1").ok();
+    cluster.awaitServing("s0", "s1");
+    assertThat(cluster.metrics("s1")).doesNotContain(noArchive);
+    cluster.ratchet("archive", "--retire").ok();
+    cluster.awaitMetric("s1", noArchive);
   }
 
   @Test
@@ -182,24 +295,7 @@ class ArchiveCommandTest {
     cluster.awaitStatus("The archive has saved writes", "restore --whole --archive", "reopen");
     killTheArchive();
 
-    cluster.lab("kill", "s0", "s1").ok();
-    for (String server : List.of("s0", "s1")) {
-      Path home = cluster.lab().directory().resolve(server);
-      Files.move(home.resolve("data"), home.resolve("data.old"));
-    }
-    assertThat(
-            Programs.ratchet(
-                    "restore",
-                    "--whole",
-                    "--archive",
-                    folder,
-                    "--until",
-                    moment,
-                    "--key",
-                    key,
-                    "--config",
-                    cluster.lab().directory().resolve("s0/ratchet.conf"))
-                .ok())
+    assertThat(restoreWhole(folder, "--until", moment, "--key", key).ok())
         .contains(
             People.dn("ann") + "  deleted",
             People.dn("bob") + "  disabled",

@@ -7,8 +7,10 @@ import java.util.List;
  *
  * @param missing those that it would wait for, and that do not answer it now
  * @param allReverted whether no server would be left to vouch for it
+ * @param archiveNeedsThem whether the archive could get its next changes from no other server
  */
-public record RevertRehearsal(boolean opens, List<String> missing, boolean allReverted) {
+public record RevertRehearsal(
+    boolean opens, List<String> missing, boolean allReverted, boolean archiveNeedsThem) {
   /** The servers that are to be reverted together. */
   public record Plan(List<String> servers) {}
 }

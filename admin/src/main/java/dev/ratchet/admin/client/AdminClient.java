@@ -77,6 +77,11 @@ public final class AdminClient {
     return with(new SecretProof(keyring));
   }
 
+  /** If it acts as a person, a client that shows the archive's pass instead. */
+  public AdminClient showing(String pass) {
+    return proof instanceof PersonProof person ? with(new PassProof(person, pass)) : this;
+  }
+
   public AdminClient with(Proof other) {
     AdminClient copy = new AdminClient(other, patience, warnings, command);
     copy.told = told;

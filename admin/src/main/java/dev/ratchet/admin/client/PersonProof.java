@@ -100,7 +100,7 @@ public final class PersonProof implements Proof {
     return connection;
   }
 
-  private HttpURLConnection connection(URI target) throws IOException {
+  HttpURLConnection connection(URI target) throws IOException {
     URI secure = URI.create(target.toString().replaceFirst("^http:", "https:"));
     var connection = (HttpsURLConnection) secure.toURL().openConnection(Proxy.NO_PROXY);
     connection.setSSLSocketFactory(sockets);

@@ -6,7 +6,7 @@ import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /** How a client and a server recognise each other. The server goes first. */
-public sealed interface Proof permits SecretProof, PersonProof {
+public sealed interface Proof permits SecretProof, PersonProof, PassProof {
   /** Sends the caller's request over a connection that is not open yet. */
   interface Request {
     HttpURLConnection send(HttpURLConnection connection) throws IOException;
@@ -26,6 +26,11 @@ public sealed interface Proof permits SecretProof, PersonProof {
     Refused(int code, String message) {
       super(message);
       this.code = code;
+    }
+
+    /** As with a server of an earlier release. */
+    public boolean isUnknownRoute() {
+      return code == HttpURLConnection.HTTP_NOT_FOUND;
     }
   }
 

@@ -12,6 +12,7 @@ import dev.ratchet.archive.wire.Heads;
 import dev.ratchet.archive.wire.News;
 import dev.ratchet.archive.wire.Source;
 import dev.ratchet.archive.wire.Standing;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.SessionToken;
@@ -57,9 +58,13 @@ public final class ArchiveSupply {
     Standing.Question question = Standing.Question.read(request.body(Envelope.class).open());
     record Journaled(
         long usn, Timeline timeline, List<Position> heads, BitSet pools, boolean holdsAll) {}
+    // A server of an older format takes no pass.
+    boolean witness =
+        request.ticket().isEmpty()
+            || (request.text("pass").equals("yes") && handle.format() >= Format.SEVENTH);
     Journaled now =
         ask(replica -> {
-          ArchiveMarks.report(replica, question, !request.ticket().isEmpty());
+          ArchiveMarks.report(replica, server.secret().clusterId(), question, witness);
           new SafeguardMarks(replicas).noteBackup(replica, question.backupMillis());
           Ledger ledger = replica.ledger();
           return new Journaled(
@@ -109,7 +114,7 @@ public final class ArchiveSupply {
   public Note retire() {
     awaitCommon(
         ask(replica -> {
-          ArchiveMarks.retire(replica);
+          ArchiveMarks.retire(replica, server.secret().clusterId());
           return replica.ledger().lastUsn();
         }));
     return new Note("The cluster no longer expects an archive, until one runs again.");

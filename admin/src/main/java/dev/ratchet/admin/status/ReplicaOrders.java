@@ -5,6 +5,7 @@ import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.RevertRehearsal;
 import dev.ratchet.admin.api.RosterReport.Removed;
 import dev.ratchet.admin.http.HttpRefusal;
+import dev.ratchet.archive.wire.ArchiveMarks;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.tree.EarlyForgetting;
@@ -13,8 +14,10 @@ import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.server.Drain;
 import dev.ratchet.server.Server;
+import dev.ratchet.server.config.Setting;
 import dev.ratchet.server.setup.UsedPools;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -99,7 +102,12 @@ public record ReplicaOrders(Server server, Replicas replicas) {
               replica.operator().rehearseRevert(Set.copyOf(plan.servers()), answer::complete);
               return answer;
             }));
-    return new RevertRehearsal(verdict.opens(), verdict.missing(), verdict.allReverted());
+    Duration retention = server.config().duration(Setting.JOURNAL_RETENTION);
+    boolean needed =
+        replicas.ask(replica ->
+            ArchiveMarks.of(replica, server.secret().clusterId())
+                .needs(replica, plan.servers(), retention));
+    return new RevertRehearsal(verdict.opens(), verdict.missing(), verdict.allReverted(), needed);
   }
 
   public Note drain(Consumer<Drain> step) {

@@ -239,7 +239,7 @@ public final class Replicas {
   }
 
   ArchiveMarks archive() {
-    return ask(ArchiveMarks::of);
+    return ask(replica -> ArchiveMarks.of(replica, server.secret().clusterId()));
   }
 
   private List<String> warnings(ReplicaStatus status, ArchiveMarks archive) {

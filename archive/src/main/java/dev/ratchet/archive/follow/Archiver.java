@@ -87,12 +87,16 @@ public final class Archiver {
     backups = new Backups(servers, folder, recording, terms);
     witness = new Witness(servers, recording);
     inStepMillis = recording.inStepMillis();
+    servers.cluster().ifPresent(this::requireOwn);
+    recording.followKey();
+  }
+
+  private void requireOwn(String cluster) {
     if (recording.started() instanceof Recording.Started last
-        && !last.start().cluster().equals(servers.cluster())) {
-      throw new IOException(
+        && !last.start().cluster().equals(cluster)) {
+      throw new IllegalArgumentException(
           "the folder is the archive of another cluster (" + last.start().cluster() + ")");
     }
-    recording.followKey();
   }
 
   /** Returns after {@link #stop}, and throws if the folder cannot be written. */
@@ -232,7 +236,9 @@ public final class Archiver {
     List<String> troubles = new ArrayList<>();
     for (String url : urls) {
       try {
-        return servers.standing(url, question);
+        Standing standing = servers.standing(url, question);
+        requireOwn(standing.cluster());
+        return standing;
       } catch (IOException e) {
         troubles.add(String.valueOf(e.getMessage()));
       }

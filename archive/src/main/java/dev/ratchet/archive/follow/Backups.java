@@ -58,6 +58,8 @@ public final class Backups {
       }
     }
     Recording.Started started = Objects.requireNonNull(recording.started());
+    // Also before the backup, which may need the room.
+    dropOld(recording.millis());
     List<String> troubles = new ArrayList<>();
     for (Source server :
         sources.stream().sorted(Comparator.comparing(each -> !each.keepsHistory())).toList()) {
@@ -71,15 +73,19 @@ public final class Backups {
       if (!recording.finish(taken)) {
         return Optional.empty();
       }
-      // One wrong clock must not empty the folder.
-      long hostMillis = System.currentTimeMillis();
-      recording.dropBefore(
-          Math.min(taken.millis(), hostMillis) - terms.keep().toMillis(),
-          Math.max(taken.millis(), hostMillis));
+      dropOld(taken.millis());
       thinOut();
       return Optional.of(taken);
     }
     throw new IOException(Wording.some(troubles));
+  }
+
+  /** One wrong clock must not empty the folder. */
+  private void dropOld(long clusterMillis) throws IOException {
+    long hostMillis = System.currentTimeMillis();
+    recording.dropBefore(
+        Math.min(clusterMillis, hostMillis) - terms.keep().toMillis(),
+        Math.max(clusterMillis, hostMillis));
   }
 
   private void thinOut() throws IOException {

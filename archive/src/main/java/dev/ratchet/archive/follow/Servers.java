@@ -8,10 +8,12 @@ import dev.ratchet.replication.record.Position;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Optional;
 
 /** The way to the cluster's admin ports. Safe for any thread. */
 public interface Servers {
-  String cluster();
+  /** The cluster's ID, if that is known before any server has answered. */
+  Optional<String> cluster();
 
   /** Those to ask while none has named the others. */
   List<String> contacts();

@@ -42,16 +42,18 @@ final class Expiries {
   }
 
   /** Those whose members the restored groups have. */
-  Stream<Undone.Deed> in(Directory restored) {
-    return set.entrySet().stream().flatMap(each -> deed(each.getKey(), each.getValue(), restored));
+  Stream<Undone.Deed> in(Directory restored, Leavers members) {
+    return set.entrySet().stream()
+        .flatMap(each -> deed(each.getKey(), each.getValue(), restored, members));
   }
 
-  private Stream<Undone.Deed> deed(Value value, long millis, Directory restored) {
+  private Stream<Undone.Deed> deed(Value value, long millis, Directory restored, Leavers members) {
     byte[] shown = StoredEnd.shown(value.stored.getBytes(UTF_8));
     if (MemberEnd.parse(shown, _ -> Optional.empty()) instanceof MemberEnd end
         && restored.get(value.group) instanceof Entry group
         && restored.get(end.member()) instanceof Entry member
-        && MemberKind.OF_ENTRIES.stream().anyMatch(kind -> group.hasMember(kind, member))
+        && MemberKind.OF_ENTRIES.stream()
+            .anyMatch(kind -> members.holds(group, kind, member, restored))
         // A server may have swept the value away before the member was added anew.
         && begun.getOrDefault(new Membership(group.id(), member.id()), 0L)
             <= Math.max(millis, end.millis())) {

@@ -29,10 +29,15 @@ public final class Undone {
       Set.of(
           "nsaccountlock",
           "pwdaccountlockedtime",
+          "pwdstarttime",
           "pwdendtime",
           "shadowexpire",
           "accountexpires",
           ControlFlags.KEY);
+
+  /** The same, with values that are secret or binary. */
+  private static final Set<String> UNSHOWN =
+      Set.of("logonhours", "oathsecret", "oathtotptoken", "oathhotptoken");
 
   record Deed(long entry, long millis, String what) {}
 
@@ -78,6 +83,8 @@ public final class Undone {
             expiries.add(op.id(), millis, it);
           }
         }
+        case Edit.Value it when UNSHOWN.contains(it.attribute().toLowerCase(Locale.ROOT)) ->
+            written(op, change, it.attribute(), List.of());
         default -> {}
       }
     }
@@ -92,15 +99,18 @@ public final class Undone {
   private void written(Op op, Change change, String attribute, List<byte[]> values) {
     String key = attribute.toLowerCase(Locale.ROOT);
     boolean isPassword = key.equals(Types.USER_PASSWORD.key());
-    if ((!isPassword && !BARS.contains(key)) || isOfServer(change)) {
+    if ((!isPassword && !BARS.contains(key) && !UNSHOWN.contains(key)) || isOfServer(change)) {
       return;
     }
     long millis = change.stamp().timeMillis();
     if (isPassword) {
       note(op, millis, key, "password reset or changed");
+    } else if (UNSHOWN.contains(key)) {
+      note(op, millis, key, attribute + " changed");
     } else if (disables(key, values)) {
       note(op, millis, "disable", "disabled");
-    } else if (key.equals("nsaccountlock") || key.equals("pwdaccountlockedtime")) {
+    } else if (key.equals("nsaccountlock")
+        || (values.isEmpty() && key.equals("pwdaccountlockedtime"))) {
       if (deeds.getOrDefault(op.id(), Map.of()).containsKey("disable")) {
         note(op, millis, key, attribute + " lifted");
       }
@@ -132,7 +142,7 @@ public final class Undone {
     return Stream.of(
             deeds.values().stream().flatMap(each -> each.values().stream()),
             leavers.in(restored),
-            expiries.in(restored))
+            expiries.in(restored, leavers))
         .flatMap(some -> some)
         .sorted(
             Comparator.comparingLong(Deed::millis)

@@ -8,11 +8,15 @@ import static dev.ratchet.replication.ledger.ArchiveMark.RETIRED;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.ledger.ArchiveMark;
+import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Timeline;
+import dev.ratchet.replication.record.ServerEntry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * What the cluster knows of its archive. It lies in the ledger's marks, so every server has it,
@@ -29,29 +33,67 @@ public record ArchiveMarks(
   private static final Duration RECENT = Duration.ofDays(1);
 
   /** For the replica's thread, like the other static methods. */
-  public static ArchiveMarks of(Replica replica) {
-    long inStep = get(replica, IN_STEP);
+  public static ArchiveMarks of(Replica replica, UUID cluster) {
+    long inStep = lastInStep(replica, cluster);
     long gap = get(replica, GAP);
     long now = replica.timeMillis();
-    return inStep <= get(replica, RETIRED)
+    return inStep == 0
         ? new ArchiveMarks(0, 0, false, false)
         : new ArchiveMarks(
             inStep, gap, now - gap < RECENT.toMillis(), now - inStep > BEHIND.toMillis());
   }
 
-  public static void report(Replica replica, Standing.Question report, boolean asPerson) {
-    if (report.timeline().equals(Timeline.of(replica.ledger()))) {
-      if (report.inStepMillis() - get(replica, IN_STEP) >= REPORT_PERIOD.toMillis()
-          || (!asPerson && !ArchiveMark.showsWitness(replica.ledger()))) {
-        raise(replica, AS_PERSON, asPerson ? report.inStepMillis() : 0);
-        raise(replica, IN_STEP, report.inStepMillis());
-      }
-      raise(replica, GAP, report.gapMillis());
-    }
+  /** A whole restore does not retire the archive. A fork keeps the marks, but has no archive. */
+  private static long lastInStep(Replica replica, UUID cluster) {
+    Ledger ledger = replica.ledger();
+    boolean inherits =
+        get(replica, IN_STEP) == 0 && ledger.roster().marks().get(named(cluster)) > 0;
+    long inStep = inherits ? IN_STEP.inAnyEpoch(ledger) : get(replica, IN_STEP);
+    return inStep > (inherits ? RETIRED.inAnyEpoch(ledger) : get(replica, RETIRED)) ? inStep : 0;
   }
 
-  public static void retire(Replica replica) {
-    raise(replica, RETIRED, get(replica, IN_STEP));
+  private static String named(UUID cluster) {
+    return "archived " + cluster;
+  }
+
+  /** A {@code witness} can speak to a server at its gate. */
+  public static void report(
+      Replica replica, UUID cluster, Standing.Question report, boolean witness) {
+    if (!report.timeline().equals(Timeline.of(replica.ledger()))) {
+      return;
+    }
+    long marked = get(replica, IN_STEP);
+    if (report.inStepMillis() - marked >= REPORT_PERIOD.toMillis()
+        || (witness && !ArchiveMark.showsWitness(replica.ledger()))
+        || !unchangedSince(replica, report.inStepMillis())
+            .equals(unchangedSince(replica, marked))) {
+      replica.operator().mark(named(cluster), Long.signum(report.inStepMillis()));
+      raise(replica, AS_PERSON, witness ? 0 : report.inStepMillis());
+      raise(replica, IN_STEP, report.inStepMillis());
+    }
+    raise(replica, GAP, report.gapMillis());
+  }
+
+  /**
+   * Whether those are the last servers whose journals are sure to have what the archive lacks. One
+   * that was reverted or has joined since may have taken that as layers, which have no dates.
+   */
+  public boolean needs(Replica replica, Collection<String> addresses, Duration retention) {
+    List<String> keepers = unchangedSince(replica, inStepMillis);
+    return replica.timeMillis() - inStepMillis < retention.toMillis()
+        && !keepers.isEmpty()
+        && addresses.containsAll(keepers);
+  }
+
+  private static List<String> unchangedSince(Replica replica, long millis) {
+    return replica.ledger().roster().active().stream()
+        .filter(server -> Math.max(server.identityChangedMillis(), server.joinedMillis()) <= millis)
+        .map(ServerEntry::address)
+        .toList();
+  }
+
+  public static void retire(Replica replica, UUID cluster) {
+    raise(replica, RETIRED, lastInStep(replica, cluster));
   }
 
   private static long get(Replica replica, ArchiveMark mark) {

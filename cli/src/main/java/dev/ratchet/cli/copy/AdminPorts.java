@@ -1,8 +1,11 @@
 package dev.ratchet.cli.copy;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.admin.client.Proof;
 import dev.ratchet.archive.follow.Servers;
 import dev.ratchet.archive.wire.Envelope;
 import dev.ratchet.archive.wire.News;
@@ -10,31 +13,51 @@ import dev.ratchet.archive.wire.Presence;
 import dev.ratchet.archive.wire.Standing;
 import dev.ratchet.cli.connect.ClusterOptions;
 import dev.ratchet.model.ByteReader;
+import dev.ratchet.platform.PrivateFiles;
 import dev.ratchet.replication.join.Testimony;
 import dev.ratchet.replication.record.Position;
 import dev.ratchet.server.config.ConfigException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** An archive's way to the servers. */
 final class AdminPorts implements Servers {
   private final ClusterOptions options;
-  private final String cluster;
+  private final Optional<String> cluster;
+  private final Path passFile;
+  private volatile String pass;
   private volatile ClusterOptions.Connection connection;
 
   private interface Call<T> {
     T make(AdminClient client) throws IOException;
   }
 
-  AdminPorts(ClusterOptions options) throws IOException {
+  AdminPorts(ClusterOptions options, Path folder) throws IOException {
     this.options = options;
     connection = options.connect();
-    cluster = options.clusterId(connection);
+    cluster = askForCluster();
+    passFile = folder.resolve("witness.pass");
+    pass = Files.exists(passFile) ? Files.readString(passFile, ISO_8859_1).strip() : "";
+  }
+
+  /** A person cannot sign in while all servers are closed, and they may be waiting for this. */
+  private Optional<String> askForCluster() throws IOException {
+    try {
+      return Optional.of(options.clusterId(connection));
+    } catch (IOException e) {
+      if (!options.actsAsPerson() || options.refusal().isPresent()) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   @Override
-  public String cluster() {
+  public Optional<String> cluster() {
     return cluster;
   }
 
@@ -45,7 +68,26 @@ final class AdminPorts implements Servers {
 
   @Override
   public Standing standing(String url, Standing.Question question) throws IOException {
-    return Standing.read(ask(url, "archive/standing", Envelope.of(question::write)));
+    boolean reports = options.actsAsPerson() && question.inStepMillis() > 0;
+    String path = "archive/standing" + (reports && renewPass(url) ? "?pass=yes" : "");
+    return Standing.read(ask(url, path, Envelope.of(question::write)));
+  }
+
+  /** Returns whether the folder has the pass of that server's secret. */
+  private boolean renewPass(String url) throws IOException {
+    try {
+      String given = call(client -> client.ask(url, "archive/pass", Note.class)).message();
+      if (!given.equals(pass)) {
+        PrivateFiles.replace(passFile, given);
+        pass = given;
+      }
+      return true;
+    } catch (Proof.Refused e) {
+      if (!e.isUnknownRoute()) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   @Override
@@ -55,15 +97,19 @@ final class AdminPorts implements Servers {
 
   @Override
   public Presence compare(String url, List<Position> heads) throws IOException {
+    Envelope question = Envelope.of(out -> out.list(heads, Position::write));
     return Presence.read(
-        ask(url, "archive/compare", Envelope.of(out -> out.list(heads, Position::write))));
+        call(client -> client.showing(pass).ask(url, "archive/compare", question, Envelope.class))
+            .open());
   }
 
   @Override
   public void testify(String url, Testimony testimony) throws IOException {
     var _ =
         call(client ->
-            client.ask(url, "archive/testimony", Envelope.of(testimony::write), Note.class));
+            client
+                .showing(pass)
+                .ask(url, "archive/testimony", Envelope.of(testimony::write), Note.class));
   }
 
   @Override

@@ -75,11 +75,7 @@ public final class ArchiveCommand implements Callable<Integer> {
     if (encryption == null) {
       System.err.println("The archive is not encrypted; see --to.");
     }
-    if (cluster.actsAsPerson()) {
-      System.err.println(
-          "Without the cluster secret, the archive cannot keep the servers closed after a restore of them all.");
-    }
-    Servers servers = new AdminPorts(cluster);
+    Servers servers = new AdminPorts(cluster, folder);
     CountDownLatch ended = new CountDownLatch(1);
     try (ArchiveFolder files = new ArchiveFolder(folder, encryption, PIECES_A_FILE)) {
       Archiver archiver = new Archiver(servers, files, terms, System.out::println);

@@ -28,7 +28,7 @@ public record RevertSafety(boolean safe, List<Copies> servers) {
    *
    * @param cutOff whether its site is cut off, so that what it saves next is in no other site
    * @param obstacles why it would stay closed after the revert, by its own rehearsal of that, or
-   *     why its history is needed
+   *     why its history or its journal is needed
    */
   public record Copies(
       String server,
@@ -144,7 +144,10 @@ public record RevertSafety(boolean safe, List<Copies> servers) {
       return List.of("it cannot say whom it would need (" + e.getMessage() + ")");
     }
     if (rehearsal.opens()) {
-      return List.of();
+      return rehearsal.archiveNeedsThem()
+          ? List.of(
+              "the archive is behind, and no other server may have what it lacks (start it, or if it is gone for good: ratchet archive --retire)")
+          : List.of();
     } else if (rehearsal.allReverted() || rehearsal.missing().isEmpty()) {
       return List.of("no other server that answers it could vouch for it");
     }

@@ -1,5 +1,7 @@
 package dev.ratchet.replication.ledger;
 
+import java.util.Map;
+
 /** The {@link Marks} about the archive, each a time. A new epoch has none until one reports. */
 public enum ArchiveMark {
   /** The archive can restore every write up to then. */
@@ -8,7 +10,7 @@ public enum ArchiveMark {
   GAP("gap"),
   /** The last {@link #IN_STEP} of an archive that an operator has stopped for good. */
   RETIRED("retired"),
-  /** The last {@link #IN_STEP} of an archive that signs in, which no closed server could check. */
+  /** The last {@link #IN_STEP} of an archive that signs in, and has no pass for a closed server. */
   AS_PERSON("as person");
 
   private final String words;
@@ -23,6 +25,12 @@ public enum ArchiveMark {
 
   public long in(Ledger ledger) {
     return ledger.roster().marks().get(nameIn(ledger));
+  }
+
+  public long inAnyEpoch(Ledger ledger) {
+    Map<String, Long> marks = ledger.roster().marks().under("archive ");
+    marks.keySet().removeIf(name -> !name.endsWith(words));
+    return marks.values().stream().reduce(0L, Math::max);
   }
 
   /** Whether the cluster has an archive that can speak to a server at its gate. */
