@@ -11,6 +11,7 @@ import com.unboundid.ldap.protocol.LDAPMessage;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.util.ByteStringBuffer;
 import dev.ratchet.ldap.message.Extensions;
+import dev.ratchet.schema.Dn;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -60,5 +61,22 @@ class NoticeTest {
     } finally {
       clinic.replica.writeGate.release();
     }
+  }
+
+  @Test
+  void soItDoesWhileASuccessIsHeldBehindARefusal() throws Exception {
+    clinic.replica.writeGate.release();
+    assertThat(client.resultCodes(1)).containsExactly(0);
+    clinic.replica.commonUsn = 0;
+    clinic.replica.holdsCommon = true;
+    client.pipeline(List.of(replace("uid=nobody," + Clinic.PEOPLE, "title", "refused")));
+    eventually(() -> !clinic.replica.waiters.isEmpty());
+    clinic.replica.commonUsn = Long.MAX_VALUE;
+    client.pipeline(List.of(replace(user(2), "title", "saved")));
+    eventually(() -> clinic.directory.get(Dn.of(user(2))).version("title") > 0);
+    clinic.letEveryThreadRead();
+
+    client.send("GET / HTTP/1.1\r\n".getBytes(UTF_8));
+    client.expectNotice(ResultCode.TIME_LIMIT_EXCEEDED, "not an LDAP message");
   }
 }

@@ -53,6 +53,7 @@ final class Pipeline {
 
   private long bytes;
   private int running;
+  private @Nullable LdapRequest lastEnded;
   private int unstarted;
   private volatile boolean clientLeft;
   private volatile long lastStampedUsn;
@@ -353,7 +354,19 @@ final class Pipeline {
     slot.answered = true;
     running--;
     bytes -= slot.request.weight();
+    lastEnded = slot.request;
     session.replies.answerUpdate(slot.request, reply);
     startWhatMay();
+  }
+
+  /** Whether an update is under way, or its answer is held back. */
+  boolean anyUnanswered() {
+    return !isEmpty() || lastEnded != null;
+  }
+
+  /** For each answer that leaves. Those that are held back leave in their order. */
+  @SuppressWarnings("ReferenceEquality")
+  void answered(LdapRequest request) {
+    lastEnded = request == lastEnded ? null : lastEnded;
   }
 }

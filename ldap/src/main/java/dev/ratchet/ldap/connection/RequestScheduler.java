@@ -178,7 +178,7 @@ final class RequestScheduler implements ClientSession {
 
   /** Whether a request that has yet to be answered may write. */
   boolean mayBeWriting() {
-    return !updates.isEmpty();
+    return updates.anyUnanswered();
   }
 
   private boolean isHeldUp() {
@@ -389,6 +389,7 @@ final class RequestScheduler implements ClientSession {
 
   @Override
   public void answer(LdapRequest request, LdapReply reply) {
+    updates.answered(request);
     EarlyRefusals.audit(this, request, reply.code);
     LdapRequest.Given session = request.control(RequestControl.SESSION);
     if (session != null) {
