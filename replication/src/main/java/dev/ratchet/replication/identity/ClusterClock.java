@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * #steadyMillis steady uptime}, so it outlasts a cut, and neither a jump of a host's clock nor its
  * slewing moves it. Within its bounds the host's own clock is used.
  *
- * <p>The time goes back only when no voter's clock still agrees with it, because clocks that are
- * resumed from snapshots are behind together.
+ * <p>The time goes back only when every voter's clock is behind it, because clocks that are resumed
+ * from snapshots are behind together.
  */
 public final class ClusterClock {
   /** How often each link's far end is asked for its time. */
@@ -270,7 +270,7 @@ public final class ClusterClock {
     boolean stays =
         mine != null
             && next.lagBehind(mine) > LEAP_MILLIS
-            && readings(voters, now).stream().anyMatch(voter -> voter.isWithin(near, mine));
+            && readings(voters, now).stream().anyMatch(voter -> voter.lagBehind(mine) <= near);
     // A slow answer that just misses the time must not leave a wrong clock all of its width.
     ClockReading nearby =
         mine != null && next.isWithin(LEAP_MILLIS, mine) ? mine.movedInto(next) : mine;

@@ -283,6 +283,20 @@ class ClockHistoriesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {3000, DAY_MILLIS})
+  void norWhileOneIsAhead(long error) {
+    Story story = Story.of(3);
+    story.server("A").setClockError(error);
+    story.seconds(10);
+    List.of("B", "C").forEach(server -> story.server(server).setClockError(-DAY_MILLIS));
+    story.seconds(10);
+
+    for (String server : List.of("A", "B", "C")) {
+      assertIsRight(story, server);
+    }
+  }
+
   @Test
   void theTimeDoesNotGoBackWhileAVoterIsOutOfReach() {
     Story story = Story.inSites(4, 2);
