@@ -191,10 +191,11 @@ public sealed interface Filter {
 
     @Override
     public boolean test(byte[] buffer, int offset, int length) {
-      byte[] value = rule.prepare(buffer, offset, length);
-      if (value == null) {
-        return false;
-      }
+      return rule.prepare(buffer, offset, length) instanceof byte[] value && testPrepared(value);
+    }
+
+    /** Preparing a value twice can change it again. */
+    public boolean testPrepared(byte[] value) {
       int from = initial == null ? 0 : initial.length;
       int to = value.length - (last == null ? 0 : last.length);
       if (from > to

@@ -441,7 +441,9 @@ final class Planner {
     }
     // These come first, because values pass from there to the lists.
     Ids recent =
-        store.database().above(levels -> levels.waitingForPieces(grams.number(), term::test));
+        store
+            .database()
+            .above(levels -> levels.waitingForPieces(grams.number(), term::testPrepared));
     GramStream listed = new GramStream(store, published.catalog(), grams, term, quick);
     if (quick && !listed.mayEndAtOnce(published.entries())) {
       return null;
