@@ -273,6 +273,37 @@ class ActiveDirectoryTest extends OneClinic {
     }
   }
 
+  /** All but the first of them were listed before they existed, and so are kept as text. */
+  @ParameterizedTest
+  @CsvSource({"11,12", "0,12", "0,5", "3,12"})
+  void rangesMissNobodyWhoIsWrittenAgain(int from, int to) throws Exception {
+    String group = "cn=again-%d-%d,%s".formatted(from, to, BASE);
+    String[] names =
+        IntStream.range(10, 22).mapToObj(n -> "cn=" + n + "," + group).toArray(String[]::new);
+    Entry added = new Entry("dn: " + group, "objectClass: groupOfNames", "member: " + user(1));
+    added.addAttribute("member", names);
+    admin.add(added);
+    for (String name : Arrays.asList(names).reversed()) {
+      admin.add("dn: " + name, "objectClass: device");
+    }
+    String[] again = Arrays.copyOfRange(names, from, to);
+    List<String> got = new ArrayList<>();
+    for (String name = ""; !name.endsWith("*"); ) {
+      String range = "member;range=" + got.size() + "-" + (got.size() + 3);
+      var part = admin.getEntry(group, range).getAttributes().iterator().next();
+      if (got.isEmpty()) {
+        admin.modify(
+            group,
+            new Modification(ModificationType.DELETE, "member", again),
+            new Modification(ModificationType.ADD, "member", again));
+      }
+      got.addAll(List.of(part.getValues()));
+      name = part.getName();
+    }
+
+    assertThat(got).contains(names).contains(user(1));
+  }
+
   @Test
   void rangesThatOverlapAreAnsweredAsOne() throws Exception {
     List<String> asked =

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.published.Dependence;
+import dev.ratchet.directory.published.StoreHistory;
 import dev.ratchet.directory.published.SyncFloor;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.directory.tree.Place;
@@ -33,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -123,6 +125,30 @@ public final class Entry implements FilterTarget {
   /** When the last change was made, as a generalized time that is the same on every server. */
   public byte[] lastWriteTime() {
     return DerivedAttributes.time(row.modifiedSeconds());
+  }
+
+  /** The USN that its directory has applied by now. */
+  public long appliedUsn() {
+    return lookup.published().appliedUsn();
+  }
+
+  /**
+   * The names of the members that may have turned from text into links, or null if any may have.
+   */
+  public @Nullable List<byte[]> linkedSince(long usn, MemberKind kind) {
+    StoreHistory history = lookup.published().history();
+    if (!kind.namesEntries()
+        || !lookup.published().anyDanglingName()
+        || List.of().equals(history.texts().editedSince(usn, id(), kind))) {
+      return List.of();
+    }
+    return history.regroupedSince(usn, Set.of(id())) instanceof long[] ids
+        ? LongStream.of(ids)
+            .mapToObj(lookup::entry)
+            .filter(Objects::nonNull)
+            .map(Entry::dnBytes)
+            .toList()
+        : null;
   }
 
   public Schema schema() {

@@ -99,10 +99,11 @@ public record EntryWriter(
   }
 
   private void writeRanges(Entry entry, Attr attr, List<ValueRange> ranges, BerWriter out) {
+    long usn = entry.appliedUsn();
     if (access.attribute(entry, attr.type())
         && access.asSeen(entry, attr) instanceof Attribute whole) {
       access.trail().shows(entry, attr.type());
-      marks.cut(entry.id(), whole, ranges, entry.schema()).forEach(part -> write(part, out));
+      marks.cut(entry, usn, whole, ranges).forEach(part -> write(part, out));
     }
   }
 

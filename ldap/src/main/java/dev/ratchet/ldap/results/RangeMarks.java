@@ -1,21 +1,29 @@
 package dev.ratchet.ldap.results;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.ratchet.directory.entry.Attribute;
+import dev.ratchet.directory.entry.DerivedAttributes;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Removals;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where one connection's ranges ended. A range that starts there goes on after the values that were
- * sent, wherever those lie now, so that a value which leaves meanwhile makes it skip no other.
+ * sent, wherever those lie now, so that a value which leaves meanwhile makes it skip no other. A
+ * member that was kept as text moves forward if it is written again, so new links are sent wherever
+ * they lie.
  */
 public final class RangeMarks {
   private static final int MAX_ATTRIBUTES = 128;
@@ -29,8 +37,9 @@ public final class RangeMarks {
    * @param next the position that the client will ask for
    * @param index where that value really lay
    * @param sent hashes of the last values that were sent
+   * @param usn the applied one, before the values were read
    */
-  private record Mark(int next, int index, long[] sent) {
+  private record Mark(int next, int index, long[] sent, long usn) {
     boolean wasSent(long hash) {
       return LongStream.of(sent).anyMatch(each -> each == hash);
     }
@@ -42,12 +51,13 @@ public final class RangeMarks {
     }
 
     /** Where to go on. If all of those values have left, to repeat some is safer than to guess. */
-    int indexIn(Attribute whole) {
+    int indexIn(Attribute whole, Set<Long> linked) {
       int[] at = {0};
       boolean found =
           whole.anyValue((bytes, offset, length) -> {
             at[0]++;
-            return wasSent(hash(bytes, offset, length));
+            long hash = hash(bytes, offset, length);
+            return wasSent(hash) && !linked.contains(hash);
           });
       return found ? at[0] : 0;
     }
@@ -60,17 +70,29 @@ public final class RangeMarks {
    * A part for each of the {@link ValueRange#joined} ranges in which a value lies. An asterisk
    * tells the client that it has the last.
    */
-  List<Attribute> cut(long entry, Attribute whole, List<ValueRange> ranges, Schema schema) {
-    Key key = new Key(entry, ranges.getFirst().attr());
+  List<Attribute> cut(Entry entry, long usn, Attribute whole, List<ValueRange> ranges) {
+    Schema schema = entry.schema();
+    Key key = new Key(entry.id(), ranges.getFirst().attr());
     Mark from = markAt(key, ranges.getFirst().first());
-    Mark moved = from != null && !from.isInPlace(whole) ? from : null;
-    int start = moved != null ? moved.indexIn(whole) : from != null ? from.index : 0;
+    List<byte[]> names =
+        from != null && DerivedAttributes.memberKind(key.attr) instanceof MemberKind kind
+            ? entry.linkedSince(from.usn, kind)
+            : List.of();
+    Set<Long> linked =
+        names == null ? Set.of() : names.stream().map(Removals::hash).collect(toSet());
+    Mark moved = from != null && !(linked.isEmpty() && from.isInPlace(whole)) ? from : null;
+    int start =
+        from == null || names == null
+            ? 0
+            : moved != null ? moved.indexIn(whole, linked) : from.index;
     List<Attribute> parts = new ArrayList<>();
     List<byte[]> values = new ArrayList<>();
     int[] index = {-1};
     int[] next = {from == null ? 0 : from.next};
     whole.anyValue((bytes, offset, length) -> {
-      if (++index[0] < start || (moved != null && moved.wasSent(hash(bytes, offset, length)))) {
+      if (++index[0] < start
+          ? linked.isEmpty() || !linked.contains(hash(bytes, offset, length))
+          : moved != null && moved.wasSent(hash(bytes, offset, length))) {
         return false;
       }
       int position = next[0]++;
@@ -78,7 +100,7 @@ public final class RangeMarks {
       if (position > range.last()) {
         parts.add(range.part(Integer.toString(range.last()), values, schema));
         if (parts.size() == ranges.size()) {
-          keep(key, from, new Mark(position, index[0], lastHashes(from, values)));
+          keep(key, from, new Mark(position, index[0], lastHashes(from, values), usn));
           values.clear();
           return true;
         }
