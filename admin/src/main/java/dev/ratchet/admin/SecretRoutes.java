@@ -37,7 +37,7 @@ record SecretRoutes(Server server) {
         step.sealed().isEmpty()
             ? Keyring.parse(step.pem())
             : SecretParcel.openStep(step.sealed(), server.ownKeys().all());
-    server.secret().adopt(next, request.text("deciding").equals("true"));
+    server.adoptSecret(next, request.text("deciding").equals("true"));
     return held();
   }
 

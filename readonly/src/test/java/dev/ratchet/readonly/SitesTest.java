@@ -102,7 +102,7 @@ final class SitesTest {
   }
 
   @Test
-  void writesThatTheClusterHasGivenUpLeaveItToo() throws Exception {
+  void aReopenIsFollowedByThoseItKnowsAndErasesTheOthers() throws Exception {
     try (Hospital hospital = new Hospital(folder, "hub", "hub")) {
       Machine clinic = hospital.addClinic("clinic", List.of());
       Map<Machine, Path> snapshots = new HashMap<>();
@@ -114,6 +114,8 @@ final class SitesTest {
         machine.start();
       }
       clinic.write("dn: " + Hospital.dn("lost"), "changetype: add", "objectClass: device");
+      hospital.addPeople("intruder");
+      Machine later = hospital.addClinic("later", List.of("intruder"));
 
       hospital.full.forEach(Machine::stop);
       for (Machine machine : hospital.full) {
@@ -127,7 +129,7 @@ final class SitesTest {
               machine
                   .server()
                   .ask(replica -> {
-                    replica.operator().reopen(false, new BitSet());
+                    replica.operator().reopen(false);
                     return true;
                   });
         }
@@ -136,6 +138,8 @@ final class SitesTest {
 
       eventually(() -> assertThat(clinic.read("admin", "lost")).isNull());
       assertThat(hospital.hub().read("admin", "lost")).as("it supplies no full server").isNull();
+      later.awaitState(FollowerState.SEEDING);
+      assertThat(later.status().passwords()).isZero();
     }
   }
 
@@ -185,7 +189,7 @@ final class SitesTest {
       }
       later.start();
 
-      later.awaitTrouble("restored without this server");
+      later.awaitTrouble("without this server");
       later.awaitState(FollowerState.SEEDING);
       assertThat(later.status().passwords()).isZero();
       eventually(() -> assertThat(known.read("admin", "intruder")).isNull());

@@ -405,7 +405,9 @@ public final class Replica {
     if (checkedRoster != ledger.roster().revision()) {
       checkedRoster = ledger.roster().revision();
       String reason = witnesses.foreignEntry();
-      if (reason != null) {
+      if (reason != null && ledger.roster().isDeclaredGone(self.address())) {
+        self.dismiss(reason);
+      } else if (reason != null) {
         self.suspect(reason);
       }
     }

@@ -1,5 +1,10 @@
 package dev.ratchet.server;
 
+import dev.ratchet.server.setup.EndedSecrets;
+import java.util.function.Function;
+import java.util.Map;
+import dev.ratchet.server.setup.UsedPools;
+import java.util.BitSet;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.model.MalformedException;
@@ -435,9 +440,23 @@ final class Run implements Host {
     FoundingTicket.spend(storage().orElseThrow().disk(), server.config());
   }
 
+  RunSecrets secrets() {
+    return secrets;
+  }
+
   @Override
   public boolean lacksSecret(String notice) {
     return server.secret().current().isShutOutBy(notice);
+  }
+
+  @Override
+  public boolean lacksSecret(Function<String, Map<String, Long>> marksUnder) {
+    return new EndedSecrets(server.secret().current(), marksUnder).includeOwn();
+  }
+
+  @Override
+  public BitSet notedPools() {
+    return new UsedPools(server.config().credentials(), server.secret().clusterId()).readIfSound();
   }
 
   @Override

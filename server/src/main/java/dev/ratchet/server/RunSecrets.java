@@ -1,5 +1,6 @@
 package dev.ratchet.server;
 
+import dev.ratchet.server.setup.EndedSecrets;
 import dev.ratchet.model.Format;
 import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.peer.trust.Keyring;
@@ -68,6 +69,11 @@ final class RunSecrets implements KeyringSource {
     ownAddress = address;
     Periodic.schedule(courier, "secret-review", REVIEW_MILLIS, () -> attempt(this::review));
     return keys;
+  }
+
+  /** A backup that follows a rotation at once should know of it. */
+  void reviewSoon() {
+    begin(this, this::review);
   }
 
   /** It does not interrupt the writing of a secret. */
@@ -167,6 +173,7 @@ final class RunSecrets implements KeyringSource {
       SecretHolders holders = new SecretHolders(replica.ledger().roster(), held);
       holders.noteReplacement(ownAddress, replica.timeMillis(), replica.operator()::mark);
       holders.noteOwn(ownAddress, replica.operator()::mark);
+      new EndedSecrets(held, replica.ledger().roster().marks()::under).note(replica.operator()::mark);
     }
     return writes;
   }

@@ -1,5 +1,6 @@
 package dev.ratchet.server;
 
+import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
@@ -115,6 +116,12 @@ public final class Server implements ServerProcess {
 
   public KeyringFile secret() {
     return keyring;
+  }
+
+  /** Takes a step of a rotation. See {@link KeyringFile#adopt}. */
+  public void adoptSecret(Keyring next, boolean deciding) throws IOException {
+    keyring.adopt(next, deciding);
+    supervisor.run().ifPresent(run -> run.secrets().reviewSoon());
   }
 
   public OwnKeys ownKeys() {

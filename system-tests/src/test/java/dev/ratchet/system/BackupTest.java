@@ -167,6 +167,32 @@ class BackupTest {
   }
 
   @Test
+  void noRestoreBringsBackASecretThatWasRotatedBeforeItsBackup() throws IOException {
+    Path secret = cluster.lab().credentials().resolve("cluster-secret.pem");
+    String leaked = Files.readString(secret);
+    Path rotated = scratch.resolve("rotated.backup");
+    cluster.ratchet("secret", "rotate").ok();
+    cluster.ratchet("backup", rotated, "--server", "s0").ok();
+    for (LabServer server : cluster.lab().servers()) {
+      wipe(server);
+    }
+    Files.writeString(secret, leaked);
+    LabServer first = cluster.lab().server("s0");
+
+    ratchet("restore", rotated, "--whole", "--config", first.config())
+        .failsWith("replaced before this backup");
+    ratchet("restore", rotated, "--whole", "--data", first.data()).ok();
+    cluster.lab().start(List.of("s0", "s1"));
+    cluster.awaitStatus("the credentials hold the old one");
+    assertThat(cluster.ratchet("export").exitCode()).isNotZero();
+
+    for (int step = 0; step < 3; step++) {
+      ratchet("secret", "step", "--credentials", cluster.lab().credentials()).ok();
+    }
+    cluster.awaitServing("s0", "s1");
+  }
+
+  @Test
   void aForkOpensOnAHostThatTheOriginalHadRemoved() throws IOException {
     try (Cluster own = Cluster.up()) {
       Path backup = scratch.resolve("removed.backup");

@@ -83,9 +83,10 @@ public record ReplicaOrders(Server server, Replicas replicas) {
   }
 
   public Note reopen(boolean chosen) throws IOException {
-    BitSet noted = new UsedPools(server.config().credentials(), server.secret().clusterId()).read();
+    // A damaged note is refused here, where the operator sees it.
+    var _ = new UsedPools(server.config().credentials(), server.secret().clusterId()).read();
     return replicas.ask(replica -> {
-      replica.operator().reopen(chosen, noted);
+      replica.operator().reopen(chosen);
       return new Note(
           replicas.self().name()
               + (replica.isPastGate()

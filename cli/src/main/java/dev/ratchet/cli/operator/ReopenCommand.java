@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
     name = "reopen",
     description = {
       "Open servers that wait for your decision: after every server was reverted, when they wait for the archive, or after a whole restore that was a mistake.",
-      "After a revert of all, they serve what their disks hold, and later writes are given up. A reverted disk that has some stays closed.",
+      "After a revert of all, they serve what their disks hold, and later writes are given up. Their ID numbers are not used again. A reverted disk that has some stays closed.",
       "After a mistaken restore, stop the restored servers first. Each closed server forgets what others told it of a restore, a removal or a new secret, and closes again if it is told again. It skips the numbers that its host has noted as used.",
       "If two restores have met and both closed, name a server of the one to keep."
     })

@@ -94,6 +94,11 @@ public record Keyring(List<ClusterSecret> secrets) {
     return Succession.shutsOut(notice, this);
   }
 
+  /** The {@link Succession} notices of the rotations that led to the secret in use. */
+  public List<String> notices() {
+    return Succession.noticesIn(inUse().certificate()).toList();
+  }
+
   public boolean rotating() {
     return secrets.size() > 1;
   }

@@ -65,7 +65,7 @@ final class Succession {
                     signed(successor, secret).getBytes(US_ASCII), notice.getBytes(US_ASCII)));
   }
 
-  private static Stream<String> noticesIn(X509Certificate certificate) {
+  static Stream<String> noticesIn(X509Certificate certificate) {
     return urisIn(certificate).filter(uri -> uri.startsWith(SCHEME));
   }
 

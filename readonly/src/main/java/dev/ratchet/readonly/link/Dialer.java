@@ -112,7 +112,7 @@ public final class Dialer implements AutoCloseable {
           opened.completeExceptionally(
               new Refused(
                   Refused.Reason.REMOVED,
-                  "the directory has been restored without this server; add it again"));
+                  "the directory has been restored or reopened without this server; add it again"));
         }
         context.close();
       }

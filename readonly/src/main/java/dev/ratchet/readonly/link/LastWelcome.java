@@ -1,5 +1,9 @@
 package dev.ratchet.readonly.link;
 
+import dev.ratchet.replication.record.Reopenings;
+import dev.ratchet.replication.ledger.Timeline;
+import java.util.stream.Stream;
+import static java.util.Comparator.reverseOrder;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Sha256;
@@ -9,15 +13,19 @@ import java.util.HexFormat;
 import java.util.Optional;
 
 /**
- * Follows the label of a server that has been welcomed at format 5. A whole restore can take its
+ * Follows the label of a server that has been welcomed. A whole restore or a reopen can take its
  * enrolment away, and with it the key by which a source could say so. So each welcome has the
  * digest of a proof, which only the cluster secret can make. A source gives the proof away once it
- * is in an epoch that is neither the welcome's nor given up for it, and lacks that enrolment.
+ * lacks that enrolment, in a history that is neither the welcome's nor an earlier one.
  *
+ * @param epochs with the rounds of the reopenings among those that it supersedes
  * @param certificate the follower's, as PEM
  */
 public record LastWelcome(Credential.Label label, Epochs epochs, String certificate) {
   static final int PROOF_BYTES = 32;
+
+  /** A knock has at most 64 KiB. */
+  private static final int MOST_ROUNDS = 1000;
 
   /** A source's answer to a label, in place of the go-ahead. The proof follows it. */
   static final int RESTORED_WITHOUT = 3;
@@ -38,9 +46,19 @@ public record LastWelcome(Credential.Label label, Epochs epochs, String certific
     return out.varLong(epochs.number()).list(epochs.superseded(), (each, to) -> to.varLong(each));
   }
 
-  /** A rival epoch counts, since a second restore may be of a backup from before the first. */
-  public boolean mayPrecede(long epoch) {
-    return epoch != epochs.number() && !epochs.supersedes(epoch);
+  /** What a source puts into its welcome. A follower only repeats it. */
+  public static Epochs historyOf(Epochs epochs, Reopenings reopenings) {
+    Stream<Long> rounds =
+        reopenings.rounds().values().stream().distinct().sorted(reverseOrder()).limit(MOST_ROUNDS);
+    return new Epochs(
+        epochs.number(), Stream.concat(epochs.superseded().stream(), rounds).toList());
+  }
+
+  /** A rival counts, since the cluster may have gone back twice to one backup or snapshot. */
+  public boolean mayPrecede(Timeline source) {
+    return source.epoch() == epochs.number()
+        ? source.reopenings() != 0 && !epochs.supersedes(source.reopenings())
+        : !epochs.supersedes(source.epoch());
   }
 
   byte[] encode() {

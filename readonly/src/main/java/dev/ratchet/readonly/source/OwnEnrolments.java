@@ -14,7 +14,7 @@ import java.util.UUID;
  * Tells a cluster's own enrolments from those that a fork has brought along, keys and all. It must
  * serve only the first kind. An import drops the keys.
  */
-record OwnEnrolments(UUID cluster, boolean isFork, Epochs epochs) {
+record OwnEnrolments(UUID cluster, boolean isFork) {
   /** Up to format 4, a source's certificate has only this for its name. */
   private static final String SOURCE = "Ratchet source";
 
@@ -25,7 +25,7 @@ record OwnEnrolments(UUID cluster, boolean isFork, Epochs epochs) {
     RunId fork = WholeRestore.originOfFork(cluster);
     return Waits.on(
         server.ask(replica ->
-            new OwnEnrolments(cluster, replica.vector().head(fork) > 0, replica.ledger().epochs())),
+            new OwnEnrolments(cluster, replica.vector().head(fork) > 0  )),
         PATIENCE);
   }
 

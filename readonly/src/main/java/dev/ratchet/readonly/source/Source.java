@@ -1,5 +1,7 @@
 package dev.ratchet.readonly.source;
 
+import dev.ratchet.replication.record.Epochs;
+import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.model.Format;
 import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.peer.trust.ServerCertificate;
@@ -112,8 +114,8 @@ public final class Source implements FollowerService {
       Credential.Label named = Credential.Label.decode(label);
       Optional<Enrolment> found = Enrolment.find(run.directory(), named).filter(own()::include);
       if (LastWelcome.in(label).orElse(null) instanceof LastWelcome last
-          && last.mayPrecede(own().epochs().number())
-          && found.filter(it -> it.certificate().equals(last.certificate())).isEmpty()) {
+          && found.filter(it -> it.certificate().equals(last.certificate())).isEmpty()
+          && hasLost(last)) {
         channel
             .writeAndFlush(Unpooled.wrappedBuffer(last.answerWithProof(secret())))
             .addListener(ChannelFutureListener.CLOSE);
@@ -130,6 +132,12 @@ public final class Source implements FollowerService {
       LOG.log(Level.DEBUG, "turned away a read-only server", e);
       channel.close();
     }
+  }
+
+  /** A server that is open only for reads may lack any enrolment. */
+  private boolean hasLost(LastWelcome last) throws IOException {
+    return journal.askInTurn(replica ->
+        replica.isPastGate() && last.mayPrecede(Timeline.of(replica.ledger())));
   }
 
   private ClusterSecret secret() {
@@ -152,6 +160,10 @@ public final class Source implements FollowerService {
     if (status.state() != ReplicaStatus.State.SERVING) {
       throw Refused.notNow("it has not passed its gate");
     }
+    Epochs history =
+        journal.askInTurn(replica ->
+            LastWelcome.historyOf(
+                replica.ledger().epochs(), replica.ledger().roster().marks().reopenings()));
     return new Messages.Welcome(
         status.site(),
         status.servers().stream()
@@ -160,8 +172,8 @@ public final class Source implements FollowerService {
         Math.min(followersFormat, Format.NEWEST),
         own().cluster().toString(),
         run.handle().format(),
-        own().epochs(),
-        new LastWelcome(label, own().epochs(), enrolment.certificate()).digestOfProof(secret()));
+        history,
+        new LastWelcome(label, history, enrolment.certificate()).digestOfProof(secret()));
   }
 
   <T> T inBackground(Callable<T> work) throws IOException {

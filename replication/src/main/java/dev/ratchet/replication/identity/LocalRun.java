@@ -157,8 +157,17 @@ public final class LocalRun {
 
   /** Acts on evidence that this run continues a history other than the one its peers know. */
   public void suspect(String reason) {
+    startAgain(reason, Trust.REPLACED);
+  }
+
+  /** The cluster has gone on without this server, whose disk has lost nothing. */
+  public void dismiss(String reason) {
+    startAgain(reason, Trust.UNPROVEN);
+  }
+
+  private void startAgain(String reason, Trust trust) {
     if (tokenUnchanged()) {
-      reidentify(reason, Trust.REPLACED);
+      reidentify(reason, trust);
       end(reason);
     }
   }

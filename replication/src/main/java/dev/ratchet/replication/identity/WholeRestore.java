@@ -27,9 +27,6 @@ import java.util.stream.Stream;
  * the backup's entries, and no disk of another epoch can replicate with those that copy it.
  */
 public final class WholeRestore {
-  /** The backup's window, and three times as many pools for the window to have moved on to. */
-  private static final int SKIPPED_POOLS = 4 * Claims.WINDOW_POOLS;
-
   /** An epoch's number is above that of its backup, by enough to tell it from its rivals. */
   private static final int RANDOM_BITS = 48;
 
@@ -40,12 +37,6 @@ public final class WholeRestore {
   /** When the last one was made, or 0 if none was, or it left no date. */
   public static long lastMillis(Ledger ledger) {
     return ledger.roster().marks().get(BEGAN + ledger.epoch());
-  }
-
-  /** For a host that knows no more than the backup does. */
-  public static void begin(
-      Disk disk, boolean readmitAll, int poolCount, long timeMillis, RandomGenerator random) {
-    begin(disk, readmitAll, new BitSet(), poolCount, timeMillis, random);
   }
 
   /**
@@ -92,9 +83,10 @@ public final class WholeRestore {
         readmitAll
             ? ledger.roster().removed().stream().map(each -> readmission(ledger, each)).toList()
             : List.of();
-    // Safety rules: one-epoch, restore-skips-pools.
+    // Safety rules: one-epoch, going-back-skips-pools.
     long number = ledger.epoch() + 1 + (random.nextLong() >>> (Long.SIZE - RANDOM_BITS));
-    List<Integer> skipped = toSkip(ledger.claims(), used, poolCount);
+    List<Integer> skipped = 
+        ledger.claims().lacking(LostPools.after(ledger, used, poolCount, timeMillis), 0, poolCount);
     // The window moves at random, or two restores of one backup would share it.
     Epoch epoch = new Epoch(number, skipped, random.nextInt(poolCount));
     // The epoch goes last, since it forgets the servers that are let back.
@@ -108,24 +100,6 @@ public final class WholeRestore {
             .toList();
     append(disk, ledger, records, timeMillis, origin.get());
     disk.saveIdentity(Identity.founding());
-  }
-
-  /**
-   * Each restore of one backup adds to those pools, and dozens must not leave it without numbers.
-   */
-  public static boolean canSkip(long poolsKnownFromElsewhere, int poolCount) {
-    return poolsKnownFromElsewhere <= poolCount / 2;
-  }
-
-  private static List<Integer> toSkip(Claims backup, BitSet used, int poolCount) {
-    List<PoolRange> ranges = PoolRange.all(poolCount);
-    BitSet known = backup.takenAndNext(0, ranges);
-    BitSet skipped = backup.takenAndNext(SKIPPED_POOLS, ranges);
-    if (canSkip(used.stream().filter(pool -> !known.get(pool)).count(), poolCount)) {
-      skipped.or(used);
-    }
-    skipped.andNot(known);
-    return skipped.stream().boxed().toList();
   }
 
   /**

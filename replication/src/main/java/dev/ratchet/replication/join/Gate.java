@@ -44,6 +44,7 @@ public final class Gate {
   private final GateRehearsal rehearsal;
   private final Set<String> strangers = new LinkedHashSet<>();
   private final Opening opening;
+  private final Reopening reopening;
   private @Nullable SiteFirst siteFirst;
   private @Nullable GatePoll poll;
   private boolean hasAnswers;
@@ -84,6 +85,7 @@ public final class Gate {
     }
     rehearsal = new GateRehearsal(self, log.ledger(), peers);
     opening = new Opening(self, log, pools);
+    reopening = new Reopening(self, log, peers);
     siteFirst = new SiteFirst(self, peers, planner);
     poll = newPoll();
     nextSearchAt = self.now() + self.timing().gate().search();
@@ -114,9 +116,8 @@ public final class Gate {
         archive.pass();
         FormatUpgrade.raiseOldDisk(self, log);
         peers.membership().fence().accept();
-        if (poll.isAllReverted() || (first && poll.heardNoneRunning() && archive.givesUpWrites())) {
-          log.originate(0, peers.membership().fence().nextMark());
-          peers.closeUnadmitted();
+        if (poll.heardNoWholeDisk() || (first && poll.heardNoneRunning() && archive.givesUpWrites())) {
+          reopening.write(archive.pools());
         }
         holdTrimsFor(poll.unheardAfterLostVoters());
         if (poll.hasVotes()) {

@@ -48,6 +48,7 @@ final class GatePoll {
   private final long listVersion;
   private final long votersRevision;
   private final Set<String> missing = new LinkedHashSet<>();
+  private boolean noWholeDisk;
   private boolean allReverted;
   private boolean looksFurther;
   private boolean lostMostVoters;
@@ -140,10 +141,9 @@ final class GatePoll {
       hasVotes = rule.isMet();
     }
     lostMostVoters = need == Need.SUSPECT && rule.lostMostVoters();
-    allReverted =
-        met
-            && need == Need.SUSPECT
-            && rule.isAllReverted(trustOf(self.address(), self.identity().trust()));
+    Trust own = trustOf(self.address(), self.identity().trust());
+    noWholeDisk = met && need == Need.SUSPECT && rule.hasNoWholeDisk(own);
+    allReverted = noWholeDisk && rule.isAllReverted(own);
     if (allReverted) {
       missing.addAll(unheard());
     }
@@ -235,7 +235,7 @@ final class GatePoll {
   /** What this server lacks as it reopens is given up, so it takes all that it is being offered. */
   private boolean wouldGiveUpAPull() {
     Set<String> answered = poll.ask(List.of()).keySet();
-    return allReverted
+    return noWholeDisk
         && peers.all().stream()
             .anyMatch(peer ->
                 poll.hasReplied(peer.address())
@@ -255,6 +255,11 @@ final class GatePoll {
    */
   boolean isAllReverted() {
     return allReverted;
+  }
+
+  /** Whether opening on these answers may give up saved writes. */
+  boolean heardNoWholeDisk() {
+    return noWholeDisk;
   }
 
   /** The servers that this poll did not hear, if most voters may have forgotten their votes. */

@@ -113,15 +113,17 @@ final class GateRule {
     requireVotes(roster::staying);
   }
 
+  /** Whether saved writes may be gone from every disk that has answered. */
+  boolean hasNoWholeDisk(Trust own) {
+    return !own.mayBeWhole() && answers.values().stream().noneMatch(Trust::mayBeWhole);
+  }
+
   /**
-   * Whether saved writes may be gone from every disk that has answered. Then nobody can vouch for
-   * the others, and only an operator may give those writes up.
+   * Whether nobody has chosen to give those writes up, as an operator has who restores a backup.
    */
   boolean isAllReverted(Trust own) {
     // Safety rule: someone-was-not-reverted.
-    return (own == Trust.REVERTED || answers.containsValue(Trust.REVERTED))
-        && !own.mayBeWhole()
-        && answers.values().stream().noneMatch(Trust::mayBeWhole);
+    return (own == Trust.REVERTED || answers.containsValue(Trust.REVERTED)) && hasNoWholeDisk(own);
   }
 
   /** Whether most voters may have forgotten their votes. */

@@ -1,5 +1,6 @@
 package dev.ratchet.replication.join;
 
+import dev.ratchet.replication.identity.LostPools;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.identity.WholeRestore;
 import dev.ratchet.replication.ledger.Claims;
@@ -100,9 +101,8 @@ public final class OperatorOrders {
    * The operator's word that what closed this server was a mistake, or a loss that is accepted.
    *
    * @param chosen whether the operator named this server, and so chose its epoch over a rival
-   * @param noted the pools that this host has seen in use, in whichever history
    */
-  public void reopen(boolean chosen, BitSet noted) {
+  public void reopen(boolean chosen) {
     long rival = membership.rivalEpoch();
     if (rival != 0 && !chosen) {
       throw new IllegalArgumentException(
@@ -116,10 +116,8 @@ public final class OperatorOrders {
         ruleOut(Epochs.givenUp(membership.restoreMet()));
       }
       boolean acceptsLoss = gate.acceptLoss();
-      if (!self.isEmpty()) {
-        BitSet used = (BitSet) noted.clone();
-        used.or(gate.archivedPools());
-        skipPools(used, acceptsLoss || rival != 0 || membership.restoreMet() != 0);
+      if (!self.isEmpty() && !acceptsLoss) {
+        skipPoolsOfRestore(rival != 0 || membership.restoreMet() != 0);
       }
       membership.forget();
       self.note(
@@ -137,17 +135,22 @@ public final class OperatorOrders {
     log.originate(0, new Control.RuledOut(epoch));
   }
 
-  /** If the old disks have met no other history, only the note shows it. */
-  private void skipPools(BitSet noted, boolean givesUpAHistory) {
-    // Safety rule: restore-skips-pools.
+  /**
+   * For disks that have lost nothing, and outlast a restore. If they have not met it, only the
+   * host's note or the archive shows it.
+   */
+  private void skipPoolsOfRestore(boolean metIt) {
+    // Safety rule: going-back-skips-pools.
+    BitSet noted = self.host().notedPools();
+    noted.or(gate.archivedPools());
     Claims claims = log.ledger().claims();
     int poolCount = self.tuning().poolCount();
     List<Integer> pools = claims.lacking(noted, 0, poolCount);
     boolean showsAnother =
         gate.hasHeardEnough() && !claims.lacking(noted, Claims.NOTED_POOLS, poolCount).isEmpty();
-    if ((givesUpAHistory || showsAnother)
+    if ((metIt || showsAnother)
         && !pools.isEmpty()
-        && WholeRestore.canSkip(pools.size(), poolCount)) {
+        && LostPools.canSkip(pools.size(), poolCount)) {
       naming.nameForOperator();
       log.originate(0, new Control.Claim(pools));
     }

@@ -87,6 +87,10 @@ public final class Claims {
     return count;
   }
 
+  public int windowStart() {
+    return windowStart;
+  }
+
   public boolean isContested(int pool) {
     return contested.contains(pool);
   }
@@ -100,9 +104,9 @@ public final class Claims {
     }
   }
 
-  /** Gives up pools that may have been claimed after a backup, and moves the window. */
+  /** Gives up pools that may have been claimed after a backup or a snapshot, and moves the window. */
   void skip(List<Integer> pools, int newWindowStart) {
-    // Safety rule: restore-skips-pools.
+    // Safety rule: going-back-skips-pools.
     pools.forEach(claimed::set);
     windowStart = newWindowStart;
   }

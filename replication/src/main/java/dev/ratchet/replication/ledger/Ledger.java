@@ -62,6 +62,7 @@ public final class Ledger {
   private long lastWriteUsn;
   private long lastUsn;
   private long lastBatchMillis;
+  private long skippedMillis;
   private long agreedUsn;
   private String agreedFor = "";
   private long trimmedUsn;
@@ -191,6 +192,12 @@ public final class Ledger {
         case Control.Epoch next -> begin(next);
         case Control.RuledOut rival -> epochs = epochs.ruleOut(rival.epoch());
         case Claim claim -> claim.pools().forEach(claims::add);
+        case Control.Skip skip -> {
+          claims.skip(
+              skip.pools().stream().boxed().toList(),
+              Math.max(skip.windowStart(), claims.windowStart()));
+          skippedMillis = Math.max(skippedMillis, change.stamp().timeMillis());
+        }
         case Control.OwnerClaim claim ->
             ownerClaims.add(new OwnerClaims.Claim(change.stamp(), claim.address(), false));
         case Control.OwnerResignation resignation -> ownerClaims.resign(resignation.claim());
@@ -265,6 +272,11 @@ public final class Ledger {
   /** The time of the last batch that was replayed, or 0. */
   public long lastBatchMillis() {
     return lastBatchMillis;
+  }
+
+  /** The date of the latest skip of pools since the summary, or 0. */
+  public long skippedMillis() {
+    return skippedMillis;
   }
 
   /** Only control records follow this USN. */

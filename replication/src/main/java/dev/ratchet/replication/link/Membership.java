@@ -161,7 +161,7 @@ public final class Membership {
     if (!stands(stored().laterEpoch())) {
       self.saveDismissal(stored().withLaterEpoch(epoch));
       if (self.isOpen()) {
-        self.suspect(hello.address() + " serves a restore of the whole directory");
+        self.dismiss(hello.address() + " serves a restore of the whole directory");
       }
     }
   }
@@ -212,7 +212,7 @@ public final class Membership {
         self.saveDismissal(stored().withRemovedVersion(removedVersion));
       }
       if (!self.identity().suspect() || (news && self.isOpen())) {
-        self.suspect("an operator declared it gone");
+        self.dismiss("an operator declared it gone");
       }
     } else if (!roster.isDeclaredGone(self.address())) {
       peer.send(new Readmitted(self.address(), roster.version(self.address())));
@@ -246,6 +246,9 @@ public final class Membership {
     }
     if (lacksSecret()) {
       return "The cluster secret was replaced without this server, so it stays closed until it has the new one.";
+    }
+    if (self.host().lacksSecret(roster.marks()::under)) {
+      return "This disk records that the cluster secret was replaced, and the credentials hold the old one. Copy the current cluster-secret.pem to this server. If that is lost, see docs/secrets.md.";
     }
     long told = Math.max(stored().removedVersion(), self.now() < removedUntil ? removedVersion : 0);
     return (told > 0 && told >= roster.version(self.address()))

@@ -11,11 +11,12 @@ import dev.ratchet.replication.wire.Message.Reopened;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps out the changes that a {@code reopen} gave up. A suspect from before it gets a link only
+ * Keeps out the changes that a {@code reopen} gave up. A disk that has gone back gets a link only
  * after it has found that it holds nothing more than the reopened history does. From then on it
  * keeps out the same disks, so it cannot pass their changes on.
  *
- * <p>A server that was only away has not gone back. Its writes were saved, so they are taken.
+ * <p>A server that was only away has not gone back, even if it has been removed or has no token
+ * source. Its writes were saved, so they are taken.
  */
 public final class ReopenFence {
   private final LocalRun self;
@@ -34,7 +35,8 @@ public final class ReopenFence {
 
   /** The record by which this server gives up all that it lacks now. */
   public Control nextMark() {
-    return Marks.record(Reopenings.MARK + self.invocationId(), known().lastRound() + 1);
+    long round = Math.max(known().lastRound() + 1, self.clock().millis());
+    return Marks.record(Reopenings.MARK + self.invocationId(), round);
   }
 
   /** An operator, or the answers to its gate, have made this disk part of the cluster's history. */
@@ -44,7 +46,7 @@ public final class ReopenFence {
 
   boolean isAccepted() {
     return accepted
-        || !self.identity().suspect()
+        || self.identity().trust().mayBeWhole()
         || ledger.roster().marks().get(Reopenings.MARK + self.invocationId()) > 0;
   }
 

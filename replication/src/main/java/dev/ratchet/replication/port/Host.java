@@ -1,5 +1,8 @@
 package dev.ratchet.replication.port;
 
+import java.util.function.Function;
+import java.util.Map;
+import java.util.BitSet;
 import java.util.Arrays;
 import java.util.List;
 
@@ -34,6 +37,16 @@ public interface Host {
   /** Whether a notice that the host once gave {@code Replica.secretReplaced} still applies. */
   default boolean lacksSecret(String notice) {
     return false;
+  }
+
+  /** Whether the marks, which a host wrote, prove that this host's secret was replaced. */
+  default boolean lacksSecret(Function<String, Map<String, Long>> marksUnder) {
+    return false;
+  }
+
+  /** The ID pools that this host has seen in use, in whichever history. The caller may change it. */
+  default BitSet notedPools() {
+    return new BitSet();
   }
 
   /** The addresses of the read-only servers that may be answering, and may not read that format. */

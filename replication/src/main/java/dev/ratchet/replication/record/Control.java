@@ -1,5 +1,6 @@
 package dev.ratchet.replication.record;
 
+import java.util.BitSet;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Change;
@@ -18,6 +19,7 @@ public sealed interface Control
         MemberRecord,
         Control.Departure,
         Control.Claim,
+        Control.Skip,
         Control.Proposal,
         Control.Settlement,
         Control.ServerList,
@@ -42,6 +44,28 @@ public sealed interface Control
 
   /** A run's bid for some ID pools. */
   record Claim(List<Integer> pools) implements Control {}
+
+  /**
+   * Gives up pools that a lost history may have used. It needs format 7.
+   *
+   * @param windowStart where new claims begin, unless a higher start is known
+   */
+  record Skip(BitSet pools, int windowStart) implements Control {
+    private static Skip read(ByteReader in) {
+      BitSet pools = new BitSet();
+      for (int left = in.count(); left > 0; left--) {
+        pools.set(in.varInt(), in.varInt());
+      }
+      return new Skip(pools, in.varInt());
+    }
+
+    private void write(ByteWriter out) {
+      out.list(
+          pools.stream().filter(pool -> pool == 0 || !pools.get(pool - 1)).boxed().toList(),
+          (first, to) -> to.varLong(first).varLong(pools.nextClearBit(first)));
+      out.varLong(windowStart);
+    }
+  }
 
   /** A run's bid to be the owner, named by its change's stamp. The highest stamp wins. */
   record OwnerClaim(String address) implements Control {}
@@ -167,6 +191,7 @@ public sealed interface Control
               in.text(), Uuids.read(in), in.texts(), in.list(Stamp::read), in.list(Uuids::read));
       case 87 -> new DeputyList(in.text(), in.text(), in.texts(), in.texts(), in.list(Stamp::read));
       case 88 -> new RoundTrips(in.text(), Placement.readCosts(in));
+      case 141 -> Skip.read(in);
       case 140 -> new RuledOut(in.varLong());
       case 11 -> new Epoch(in.varLong(), in.list(ByteReader::varInt), in.varInt());
       case LayerHead.PRESENCE -> new Presence(Uuids.read(in), in.hasMore() ? in.varLong() : 0);
@@ -194,6 +219,7 @@ public sealed interface Control
       case ServerEntry entry -> entry.write(out.unsignedByte(1));
       case Departure gone ->
           out.unsignedByte(2).text(gone.address).varLong(gone.version).flag(gone.declared);
+      case Skip skip -> skip.write(out.unsignedByte(141));
       case RuledOut rival -> out.unsignedByte(140).varLong(rival.epoch);
       case Epoch epoch ->
           out.unsignedByte(11)

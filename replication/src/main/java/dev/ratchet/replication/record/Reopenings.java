@@ -11,8 +11,9 @@ import java.util.TreeMap;
  * The times that an operator has opened servers which were all reverted. Each gave up the changes
  * that its server lacked.
  *
- * @param rounds by the invocation ID of the server that opened: one more than the highest round
- *     that it knew of. Servers that open together share a round.
+ * @param rounds by the invocation ID of the server that opened: the time, or more if it knew of a
+ *     round as high. So two returns to the same disks have different rounds. Before format 7, rounds
+ *     were counted from 1.
  */
 public record Reopenings(SortedMap<String, Long> rounds) {
   public static final Reopenings NONE = new Reopenings(Collections.emptySortedMap());

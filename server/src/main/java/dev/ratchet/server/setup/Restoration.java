@@ -38,9 +38,11 @@ public final class Restoration {
         disk -> {
           BitSet used = new BitSet();
           if (server != null) {
-            requireNoneServing(Ledger.open(disk), server);
-            UUID cluster = Credentials.load(server.credentials()).clusterId();
-            used = new UsedPools(server.credentials(), cluster).read();
+            Ledger backup = Ledger.open(disk);
+            Keyring keyring = Credentials.load(server.credentials());
+            requireCurrentSecret(backup, keyring, server);
+            requireNoneServing(backup, keyring, server);
+            used = new UsedPools(server.credentials(), keyring.clusterId()).read();
           }
           ticket.putOn(disk);
           WholeRestore.begin(
@@ -67,10 +69,19 @@ public final class Restoration {
     }
   }
 
-  private static void requireNoneServing(Ledger backup, Config server) throws IOException {
+  private static void requireCurrentSecret(Ledger backup, Keyring keyring, Config server)
+      throws IOException {
+    if (new EndedSecrets(keyring, backup.roster().marks()::under).mayIncludeOwn()) {
+      throw new IOException(
+          "%s holds cluster secret %d, which had been replaced before this backup, and would work again. Copy the current %s to every server first. If that is lost, see docs/secrets.md"
+              .formatted(
+                  server.credentials(), keyring.inUse().label().number(), Keyring.FILE_NAME));
+    }
+  }
+
+  private static void requireNoneServing(Ledger backup, Keyring keyring, Config server) throws IOException {
     Set<String> known = new HashSet<>(server.peers());
     backup.roster().active().forEach(entry -> known.add(entry.address()));
-    Keyring keyring = Credentials.load(server.credentials());
     List<String> serving =
         ServingPeers.among(known, new Setup(server).peers(server.address(), () -> keyring));
     if (!serving.isEmpty()) {

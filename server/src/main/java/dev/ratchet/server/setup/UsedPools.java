@@ -1,5 +1,6 @@
 package dev.ratchet.server.setup;
 
+import dev.ratchet.replication.identity.LostPools;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.platform.PrivateFiles;
@@ -50,13 +51,11 @@ public final class UsedPools {
   }
 
   /**
-   * The next note, if one is due. It stays more than a window ahead of the claims. None is needed
-   * while every backup's own margin covers them. For the replica's thread.
+   * The next note, if one is due. It stays more than a window ahead of the claims. For the replica's thread.
    */
   public Optional<BitSet> due(Ledger ledger) {
     Claims claims = ledger.claims();
-    if (claims.count() == coveredClaims
-        || (ledger.epoch() == 0 && claims.count() < Claims.WINDOW_POOLS)) {
+    if (claims.count() == coveredClaims) {
       return Optional.empty();
     }
     BitSet lacking = claims.takenAndNext(3 * Claims.WINDOW_POOLS / 2, RANGES);
@@ -83,12 +82,17 @@ public final class UsedPools {
 
   /** A note that no restore could use any more begins again. */
   private BitSet notedBesides(BitSet pools) {
+    BitSet others = readIfSound();
+    others.andNot(pools);
+    return LostPools.canSkip(others.cardinality(), Tuning.DEFAULT.poolCount())
+        ? others
+        : new BitSet();
+  }
+
+  /** A damaged note counts as none. */
+  public BitSet readIfSound() {
     try {
-      BitSet others = read();
-      others.andNot(pools);
-      return WholeRestore.canSkip(others.cardinality(), Tuning.DEFAULT.poolCount())
-          ? others
-          : new BitSet();
+      return read();
     } catch (IOException damaged) {
       return new BitSet();
     }

@@ -144,7 +144,8 @@ class ArchiveHistoriesTest {
     restore(disks);
     requireClosed();
 
-    all().forEach(machine -> machine.reopen(noted));
+    all().forEach(machine -> machine.notedPools().or(noted));
+    all().forEach(Machine::reopen);
 
     awaitAll();
     assertThat(claims("B").lacking(noted, 0, poolCount)).isEmpty();

@@ -53,8 +53,8 @@ class DismissalHistoriesTest {
       story.seconds(30);
     }
     story.network("ABC");
-    story.server("A").reopen(noted);
-    List.of("B", "C").forEach(server -> story.server(server).reopen());
+    story.server("A").notedPools().or(noted);
+    List.of("A", "B", "C").forEach(server -> story.server(server).reopen());
     List.of("s3", "s4").forEach(story.server("A")::declareGone);
     story.seconds(5);
 

@@ -29,6 +29,7 @@ public final class DiskImage {
   @Nullable String ticket;
   byte @Nullable [] summary;
   boolean copied;
+  boolean restored;
   boolean packs;
 
   /** The damaged disk that this empty one stands in for. */
@@ -103,6 +104,21 @@ public final class DiskImage {
   public DiskImage copyFiles() {
     DiskImage copy = copy();
     copy.copied = true;
+    return copy;
+  }
+
+  /** What {@code ratchet restore} makes of a backup of this disk. A copy of that is none. */
+  public DiskImage asBackup() {
+    DiskImage copy = copyFiles();
+    copy.restored = true;
+    copy.ticket = null;
+    return copy;
+  }
+
+  /** As a start with no token source finds it, or one after a crash while changing witnesses. */
+  public DiskImage unproven() {
+    DiskImage copy = copy();
+    copy.identity = identity == null ? null : identity.unproven();
     return copy;
   }
 

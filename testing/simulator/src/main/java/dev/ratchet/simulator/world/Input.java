@@ -44,7 +44,7 @@ sealed interface Input {
 
   record Retired() implements Input {}
 
-  record Reopened(BitSet noted) implements Input {}
+  record Reopened() implements Input {}
 
   record Archived(long inStepMillis) implements Input {}
 

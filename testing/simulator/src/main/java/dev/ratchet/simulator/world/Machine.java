@@ -40,6 +40,7 @@ public final class Machine {
   boolean flushes = true;
   boolean dropsOldLayers;
 
+  private final BitSet notedPools = new BitSet();
   private Settings settings;
   private @Nullable ReplicaProcess process;
   private long token;
@@ -469,15 +470,15 @@ public final class Machine {
     }
   }
 
-  public void reopen() {
-    reopen(new BitSet());
+  /** The pools that its host has noted, which no revert takes back. */
+  public BitSet notedPools() {
+    return notedPools;
   }
 
-  /** On a host that has noted those pools. */
-  public void reopen(BitSet noted) {
+  public void reopen() {
     if (process != null) {
       world.tell(this, "is told by an operator to forget why it was closed");
-      process.post(new Input.Reopened(noted));
+      process.post(new Input.Reopened());
     }
   }
 
@@ -489,6 +490,7 @@ public final class Machine {
     WholeRestore.begin(
         new ReplicaProcess(this, settings, disk).disk,
         false,
+        notedPools,
         settings.tuning().poolCount(),
         timeMillis(),
         random);

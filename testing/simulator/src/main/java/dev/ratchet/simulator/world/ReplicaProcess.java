@@ -312,6 +312,11 @@ final class ReplicaProcess implements Host {
   }
 
   @Override
+  public BitSet notedPools() {
+    return (BitSet) machine.notedPools().clone();
+  }
+
+  @Override
   public void spendTicket() {
     disk.image.ticket = null;
   }
@@ -482,7 +487,7 @@ final class ReplicaProcess implements Host {
       case Input.Readmitted(String address) -> core.operator().readmit(address);
       case Input.Retired() -> core.owner().retire();
       case Input.ToldToSaveAlone() -> core.operator().saveAlone();
-      case Input.Reopened(BitSet noted) -> core.operator().reopen(true, noted);
+      case Input.Reopened() -> core.operator().reopen(true);
       case Input.Archived(long millis) ->
           core.operator().mark(ArchiveMark.IN_STEP.nameIn(core.ledger()), millis);
       case Input.Testified(var testimony) -> core.archive().hear(testimony);

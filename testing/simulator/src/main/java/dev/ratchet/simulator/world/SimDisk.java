@@ -85,6 +85,11 @@ final class SimDisk implements Disk, Journal {
   }
 
   @Override
+  public boolean isRestored() {
+    return image.copied && image.restored;
+  }
+
+  @Override
   public boolean isCopy() {
     return image.copied;
   }
