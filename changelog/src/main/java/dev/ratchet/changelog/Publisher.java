@@ -1,5 +1,6 @@
 package dev.ratchet.changelog;
 
+import java.util.function.LongSupplier;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.sync.DisplacedNames;
@@ -67,18 +68,20 @@ public final class Publisher {
   private final History history;
   private final HistoryStore store;
   private final Cuts cuts;
-  private final long timeline;
+  private final LongSupplier timelines;
   private final boolean wasRestored;
+  private volatile long timeline;
   private @Nullable Reached reached;
 
-  /** {@code timeline} differs between clusters, and after each whole restore. */
+  /** {@code timelines} gives a number that differs between clusters, and each time one goes back. */
   public Publisher(
-      Directory directory, History history, Cuts cuts, long timeline, boolean wasRestored) {
+      Directory directory, History history, Cuts cuts, LongSupplier timelines, boolean wasRestored) {
     this.directory = directory;
     this.history = history;
     store = history.store();
     this.cuts = cuts;
-    this.timeline = timeline;
+    this.timelines = timelines;
+    timeline = timelines.getAsLong();
     this.wasRestored = wasRestored;
     configuration = new Configuration(directory);
   }
@@ -97,6 +100,8 @@ public final class Publisher {
    */
   public Result publish(int count, Leave leave, long nowMillis) {
     Cuts.Latest latest = cuts.latest();
+    // Asked after the cut is read, since a server learns of a reopening before the cuts behind it.
+    timeline = timelines.getAsLong();
     history.catchUp();
     Cut last = latest == null ? null : Cut.decode(latest.stored());
     if (last == null ? wasRestored : last.timeline() != timeline) {

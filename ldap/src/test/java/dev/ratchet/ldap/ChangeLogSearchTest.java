@@ -154,7 +154,7 @@ class ChangeLogSearchTest {
   void aRestoreOrANewDefinitionStopsEveryConsumer() throws Exception {
     replace(user(2), "sn", "y");
     long last = lastNumber();
-    logged.publisher = logged.publisherOn(2);
+    logged.timeline = 2;
     assertStops(last + 1);
     assertThat(lastNumber()).isGreaterThan(last + 100_000_000);
 

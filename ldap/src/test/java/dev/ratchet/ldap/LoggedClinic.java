@@ -24,7 +24,8 @@ final class LoggedClinic implements History, LogSource, AutoCloseable {
   final Clinic clinic;
   final HistoryStore store;
   final Cuts cuts;
-  volatile Publisher publisher;
+  final Publisher publisher;
+  volatile long timeline = 1;
   volatile int eventsACut = 1000;
 
   private final List<Change> journal = new CopyOnWriteArrayList<>();
@@ -42,13 +43,9 @@ final class LoggedClinic implements History, LogSource, AutoCloseable {
             store,
             write -> clinic.security.route().submit(clinic.security.operator(), write));
     reader = new LogReader(cuts, store);
-    publisher = publisherOn(1);
+    publisher = new Publisher(clinic.directory, this, cuts, () -> timeline, false);
     clinic.server.dropClients();
     clinic.server.open(clinic.directory, clinic.security, clinic.replica, null, this);
-  }
-
-  Publisher publisherOn(long timeline) {
-    return new Publisher(clinic.directory, this, cuts, timeline, false);
   }
 
   @Override

@@ -611,11 +611,6 @@ public final class Replica {
     return self.clock().isKnown() || (isOpenedForReads() && !self.clock().hostSeemsSlow());
   }
 
-  /** When a cluster had last written to the disk that this run opened, or 0 if none had. */
-  public long diskEndMillis() {
-    return ledger.electorate().settled() == null ? 0 : self.clock().floorMillis();
-  }
-
   /** The generation token that this run started under. Safe on any thread. */
   public byte[] token() {
     return self.token();

@@ -306,7 +306,6 @@ final class Run implements Host {
         .ifPresent(it -> {
           it.published().knowsTime = made::knowsTime;
         });
-    server.opened(made);
     opened.directory().ifPresent(it -> server.warmUp().storeOpened(it.published().entries()));
     DiskWarmer.start(server, this, opened);
     return made;

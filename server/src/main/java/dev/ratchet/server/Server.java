@@ -51,7 +51,6 @@ public final class Server implements ServerProcess {
   private final OwnKeys ownKeys;
   private final Supervisor supervisor;
   private final WarmUp warmUp;
-  private final CompletableFuture<Long> diskEnd = new CompletableFuture<>();
   private final CompletableFuture<Void> served = new CompletableFuture<>();
   final Yielding yielding = new Yielding(this);
   volatile @Nullable Function<ServingParts, FollowerService> followerServices;
@@ -326,15 +325,6 @@ public final class Server implements ServerProcess {
 
   GenerationToken token() {
     return token;
-  }
-
-  /** When the disk that this process first opened had last been written to by a cluster, or 0. */
-  public long diskEndMillis() {
-    return diskEnd.getNow(0L);
-  }
-
-  void opened(Replica replica) {
-    diskEnd.complete(replica.diskEndMillis());
   }
 
   public long uptimeMillis() {

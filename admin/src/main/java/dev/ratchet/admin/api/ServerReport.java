@@ -67,11 +67,10 @@ public record ServerReport(
   }
 
   /**
-   * The time before this process, by the cluster's clock.
+   * The last time that servers started and found none running, by the cluster's clock, or zeros.
    *
-   * @param diskEndMillis of the last change on the disk that it found, or 0 if no cluster had used
-   *     that
-   * @param endMillis its start
+   * @param diskEndMillis of the last change on their disks
+   * @param endMillis their start, or this process's if that was earlier
    */
   public record Downtime(long diskEndMillis, long endMillis) {
     /** Of a server that did not say. */

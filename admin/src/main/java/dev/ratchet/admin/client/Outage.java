@@ -17,10 +17,7 @@ final class Outage {
 
   private Outage() {}
 
-  /**
-   * Each start is journaled everywhere. So a server that was still up when another came back has a
-   * disk that ends after that start.
-   */
+  /** A server that ran through it shows that the others were only cut off. */
   static Optional<String> of(List<ServerReport> servers, long nowMillis) {
     List<Downtime> known =
         servers.stream().map(ServerReport::downtime).filter(it -> it.endMillis() > 0).toList();

@@ -1,5 +1,6 @@
 package dev.ratchet.admin.status;
 
+import dev.ratchet.replication.ledger.Outage;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.Event;
 import dev.ratchet.admin.api.Messages.Events;
@@ -158,9 +159,12 @@ public final class Replicas {
       removed = removedWithSecret();
       everyone = possibleCertificateOwners();
       downtime =
-          ask(replica ->
-              new ServerReport.Downtime(
-                  server.diskEndMillis(), replica.timeMillis() - server.uptimeMillis()));
+          ask(replica -> {
+            Outage last = Outage.in(replica.ledger());
+            long start = replica.timeMillis() - server.uptimeMillis();
+            return new ServerReport.Downtime(
+                last.fromMillis(), Math.min(start, last.untilMillis()));
+          });
     } catch (HttpRefusal betweenRuns) {
       return ServerReport.without(self(), "restarting", String.valueOf(betweenRuns.getMessage()));
     }

@@ -1,5 +1,6 @@
 package dev.ratchet.replication.join;
 
+import dev.ratchet.replication.record.Trust;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.identity.Suspicion;
 import dev.ratchet.replication.ledger.ArchiveMark;
@@ -92,7 +93,7 @@ public final class ArchiveWitness {
 
   /** Whether the last run ended so that this one would give them up under a new identity. */
   boolean followsReopen() {
-    return self.identity().suspect() && self.identity().reason().equals(Suspicion.REOPENED);
+    return self.identity().trust() == Trust.REPLACED && self.identity().reason().equals(Suspicion.REOPENED);
   }
 
   /** The pools that the archive has named. */

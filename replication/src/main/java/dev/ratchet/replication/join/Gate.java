@@ -119,6 +119,9 @@ public final class Gate {
         if (poll.heardNoWholeDisk() || (first && poll.heardNoneRunning() && archive.givesUpWrites())) {
           reopening.write(archive.pools());
         }
+        if (first && poll.heardNoneRunning()) {
+          reopening.noteOutage();
+        }
         holdTrimsFor(poll.unheardAfterLostVoters());
         if (poll.hasVotes()) {
           self.vouch();
@@ -204,8 +207,10 @@ public final class Gate {
       return;
     }
     if (self.identity().suspect()) {
+      if (!archive.followsReopen()) {
+        self.vouch();
+      }
       self.save(self.identity().cleared());
-      self.vouch();
     }
     if (self.tokenUnchanged()) {
       if (log.fetchedBack() > 0) {
@@ -264,7 +269,9 @@ public final class Gate {
   /** Once a start has had its answers, later polls only keep it fresh. */
   private GatePoll newPoll() {
     GatePoll.Need first =
-        self.identity().suspect() ? GatePoll.Need.SUSPECT : GatePoll.Need.PLAIN_START;
+        archive.followsReopen()
+            ? GatePoll.Need.REOPENED
+            : self.identity().suspect() ? GatePoll.Need.SUSPECT : GatePoll.Need.PLAIN_START;
     return new GatePoll(
         self, log.ledger(), peers, hasAnswers ? GatePoll.Need.FRESHNESS : first, Set.of());
   }

@@ -31,6 +31,8 @@ final class GatePoll {
     SUSPECT,
     /** All that the site has saved. */
     PLAIN_START,
+    /** The same, from servers that an operator has told to do without the archive's writes. */
+    REOPENED,
     /** Every vote that an unseen revert may have taken from this voter. */
     VOTES,
     /** Any answer: an earlier poll has brought the rest. */
@@ -129,6 +131,7 @@ final class GatePoll {
       case SUSPECT -> rule.requireForSuspect();
       case VOTES -> rule.requireForVoter();
       case PLAIN_START -> rule.requireForPlainStart();
+      case REOPENED -> rule.requireForReopened();
       case FRESHNESS -> {}
     }
     if (need == Need.SUSPECT || need == Need.PLAIN_START) {

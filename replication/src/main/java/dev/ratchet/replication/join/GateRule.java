@@ -60,12 +60,9 @@ final class GateRule {
     // Safety rule: suspect-gate.
     List<String> witnesses = ledger.serverLists().witnessLists().witnessesOf(self.address());
     boolean heardSite = requireSite(witnesses);
-    // Safety rule: expired-may-return. An expired mate is no member, so the group has all that it
-    // had confirmed to a client.
-    requireAll(
-        witnesses.stream()
-            .filter(each -> !(heardSite && roster.hasExpired(each) && isLocal(each)))
-            .toList());
+    // Safety rule: expired-may-return. Such a mate is no member, so the group has all that it had
+    // confirmed to a client.
+    requireAll(witnesses.stream().filter(each -> !(heardSite && mayBeDiscarded(each))).toList());
     // Safety rule: witness-asks-wards.
     requireAll(
         roster.present(List.copyOf(ledger.serverLists().wardsOf(self.address()))).stream()
@@ -73,6 +70,27 @@ final class GateRule {
             .toList());
     requireVotes(UnaryOperator.identity());
     requireAnotherSite();
+  }
+
+  /** A mate that has expired, or a clone that witnessed an earlier clone at this address. */
+  private boolean mayBeDiscarded(String witness) {
+    boolean isNewHere = self.identity().countedVersion() == 0 && isClone(self.address());
+    return isLocal(witness)
+        && (roster.hasExpired(witness)
+            || (isNewHere && isClone(witness) && !members().contains(witness)));
+  }
+
+  private boolean isClone(String address) {
+    return roster.entry(address) instanceof ServerEntry entry && entry.cloned();
+  }
+
+  /**
+   * Requires what a plain start does, of servers that have become suspects only because an operator
+   * gave up the archive's writes.
+   */
+  void requireForReopened() {
+    trusted.addAll(answers.keySet());
+    requireForPlainStart();
   }
 
   /**

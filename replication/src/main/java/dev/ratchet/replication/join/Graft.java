@@ -73,7 +73,7 @@ final class Graft {
 
   /**
    * Appends what only a damaged disk's journal holds, unless the copy may lack changes that came
-   * before those. Returns false if the result may lack anything that the disk has shown, or if the
+   * before those, or a reopen may have given them up. Returns false if the result may lack anything that the disk has shown, or if the
    * copy is of another epoch.
    */
   boolean add(Salvage salvage, RepairWitnesses witnesses) {
@@ -81,9 +81,9 @@ final class Graft {
     if (salvage.isApartFrom(theirs.epoch())) {
       return false;
     }
-    long copiedUsn = theirs.lastUsn();
     boolean continued = salvage.epoch() == theirs.epoch() && salvage.isContinuedFrom(theirs);
-    if (continued) {
+    boolean leavesOut = mayBeGivenUp(salvage) && salvage.hasMoreThan(theirs.vector());
+    if (continued && !leavesOut) {
       Remains remains = salvage.remains();
       remains.replay(theirs.vector()::head, batch -> appendLacking(batch.block()));
       if (lacksMount && salvage.reachesTheEnd() && mountLayersOf(remains)) {
@@ -95,10 +95,7 @@ final class Graft {
         }
       }
     }
-    if (theirs.lastUsn() > copiedUsn && mayBeGivenUp(salvage)) {
-      return false;
-    }
-    boolean whole = continued && !lacksMount;
+    boolean whole = continued && !lacksMount && !leavesOut;
     keptAll = whole && salvage.reachesTheEnd();
     return salvage.isCoveredBy(theirs)
         && (whole

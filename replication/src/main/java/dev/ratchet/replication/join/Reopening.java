@@ -1,5 +1,6 @@
 package dev.ratchet.replication.join;
 
+import dev.ratchet.replication.ledger.Outage;
 import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.identity.LostPools;
@@ -46,6 +47,15 @@ final class Reopening {
     }
     log.originate(0, peers.membership().fence().nextMark());
     peers.closeUnadmitted();
+  }
+
+  /** Servers that all start together cannot tell whether they have gone back. An operator can. */
+  void noteOutage() {
+    if (log.ledger().roster().entry(self.address()) != null && self.disk().hasRoom()) {
+      new Outage(self.clock().floorMillis(), self.clock().millis() - self.ageMillis())
+          .marks()
+          .forEach(mark -> log.originate(0, mark));
+    }
   }
 
   private void skip(BitSet pools, int windowStart) {

@@ -60,7 +60,7 @@ final class RepairWitnesses {
 
   private boolean isSound(String witness) {
     return answering(witness) instanceof Peer peer
-        && (excused.contains(witness) || !peer.isSuspect());
+        && (excused.contains(witness) || !peer.hasGoneBack());
   }
 
   private @Nullable Peer answering(String witness) {

@@ -148,7 +148,7 @@ public final class Salvage {
     boolean damageWasShown = cut > 0 && cut <= remains.shownUsn() && cut <= summarized.lastUsn();
     return ledger.lastUsn() >= replicatedUsn()
         && (continued || !damageWasShown)
-        && !lacksShownChanges(ledger.vector());
+        && !lacksChanges(ledger.vector(), remains.shownUsn());
   }
 
   /**
@@ -169,11 +169,15 @@ public final class Salvage {
     return Math.min(sighted.get(), last.get());
   }
 
-  private boolean lacksShownChanges(Vector vector) {
-    long shown = remains.shownUsn();
-    return anyChange((usn, change) -> usn <= shown && !holds(vector, change))
+  /** Whether the journal's sound part has a change that the vector lacks. */
+  boolean hasMoreThan(Vector vector) {
+    return lacksChanges(vector, Long.MAX_VALUE);
+  }
+
+  private boolean lacksChanges(Vector vector, long lastUsn) {
+    return anyChange((usn, change) -> usn <= lastUsn && !holds(vector, change))
         || anyBatch(batch ->
-            batch.afterUsn() < shown
+            batch.afterUsn() < lastUsn
                 && batch.block() instanceof Mount mount
                 && !mount.isCoveredBy(vector::head));
   }

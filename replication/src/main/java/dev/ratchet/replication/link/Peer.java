@@ -402,6 +402,11 @@ public final class Peer {
     return theirPulse.suspect();
   }
 
+  /** Whether something shows that its disk has gone back, and it has yet to make up for that. */
+  public boolean hasGoneBack() {
+    return isSuspect() && !hello.accepted();
+  }
+
   /** Whether it may acknowledge writes, as it does even with a slow disk. */
   public boolean isPastGate() {
     return theirPulse.pastGate();

@@ -1,5 +1,9 @@
 package dev.ratchet.replication.quorum;
 
+import dev.ratchet.replication.ledger.Electorate;
+import dev.ratchet.model.Stamp;
+import java.util.Objects;
+import java.util.function.Predicate;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.link.Peer;
@@ -19,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The voters are asked long before a segment expires, since a full disk can pull nothing. The
  * summary keeps their word through a restart. Beyond what they have agreed to, such a disk drops
- * only what every server holds, and none can lack.
+ * only what nearly every voter holds.
  */
 public final class Trimmer {
   private static final int TRIES_PER_RETENTION = 10;
@@ -62,7 +66,7 @@ public final class Trimmer {
     Journal journal = self.disk().journal();
     if (majority != null) {
       boolean counts = self.isVouched() || !ledger.electorate().mayVote(self.address());
-      if ((counts && majority.agrees()) || (!self.disk().hasRoom() && isHeldByAll())) {
+      if ((counts && majority.agrees()) || (!self.disk().hasRoom() && isHeldWidely())) {
         majority = null;
         everyone = null;
         agreedUsn = askedUsn;
@@ -101,15 +105,26 @@ public final class Trimmer {
     }
   }
 
-  private boolean isHeldByAll() {
+  /**
+   * Whether every server holds it, or so many voters that any majority shares two with them.
+   * Whatever an absent server has trimmed, two servers then hold both.
+   */
+  private boolean isHeldWidely() {
     Poll poll = everyone == null ? new Poll(peers, askedUsn, Proof.DURABLE) : everyone;
     everyone = poll;
+    Predicate<String> holds = address -> address.equals(self.address()) || poll.hasReplied(address);
+    Electorate electorate = log.ledger().electorate();
+    Stamp base = Objects.requireNonNull(electorate.settled());
     List<String> missing =
         log.ledger().roster().mayReturn().stream()
-            .filter(address -> !address.equals(self.address()) && !poll.hasReplied(address))
+            .filter(holds.negate())
             .limit(SERVERS_AT_ONCE)
             .toList();
     poll.ask(missing);
-    return missing.isEmpty();
+    poll.ask(electorate.members(base).stream().filter(holds.negate()).toList());
+    return missing.isEmpty()
+        || electorate.sets(base).stream()
+            .allMatch(
+                voters -> voters.stream().filter(holds).count() > (voters.size() + 1) / 2);
   }
 }

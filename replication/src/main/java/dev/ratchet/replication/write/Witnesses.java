@@ -131,7 +131,7 @@ public final class Witnesses {
     // At a start, an earlier list may still be waiting to count.
     long oldConfirmUpTo = begun ? log.lastUsn() : 0;
     Identity identity = self.identity();
-    ServerEntry old = roster.entry(self.address());
+    ServerEntry kept = standingEntry();
     ServerEntry entry =
         new ServerEntry(
             self.address(),
@@ -142,8 +142,8 @@ public final class Witnesses {
             identity.invocationId(),
             identity.reason(),
             identity.changedMillis(),
-            joinedMillis(old),
-            old == null ? identity.cloned() : old.cloned(),
+            kept == null ? self.clock().millis() : kept.joinedMillis(),
+            kept == null ? identity.cloned() : kept.cloned(),
             self.settings().placement());
     // First, so that whoever has the entry knows what it retires.
     myLists =
@@ -153,11 +153,15 @@ public final class Witnesses {
     await(entry, counted, oldConfirmUpTo);
   }
 
-  /** A clone that had expired begins again as the youngest server, and on probation. */
-  private long joinedMillis(@Nullable ServerEntry old) {
-    return old == null || (old.cloned() && roster.hasExpired(self.address()))
-        ? self.clock().millis()
-        : old.joinedMillis();
+  /**
+   * The entry whose rank this server keeps, or null. A clone that had expired begins again as the
+   * youngest server. Nor does a clone take over from a server that has left, or the reverse.
+   */
+  private @Nullable ServerEntry standingEntry() {
+    return roster.entry(self.address()) instanceof ServerEntry old
+            && !(roster.hasExpired(self.address()) && (old.cloned() || self.identity().cloned()))
+        ? old
+        : null;
   }
 
   private void await(ServerEntry entry, List<String> old, long oldConfirmUpTo) {

@@ -1,5 +1,7 @@
 package dev.ratchet.server.history;
 
+import dev.ratchet.replication.ledger.Timeline;
+import dev.ratchet.replication.Replica;
 import dev.ratchet.changelog.Cut;
 import dev.ratchet.changelog.Cuts;
 import dev.ratchet.changelog.LogReader;
@@ -82,19 +84,17 @@ final class LogKeeper {
     this.fill = fill;
     this.publishing = publishing;
     Cuts cuts = new StoredCuts(run.directory(), keeper.store, run::write);
-    record Line(long founded, long epoch, long reopenings) {}
-    Line line =
-        run.ask(replica -> {
-          Roster roster = replica.ledger().roster();
-          return new Line(
-              roster.foundedMillis(),
-              replica.ledger().epoch(),
-              roster.marks().reopenings().lastRound());
-        });
-    long timeline = (line.founded * 31 + line.epoch) * 31 + line.reopenings;
-    boolean wasRestored = line.epoch != 0 || line.reopenings != 0;
-    publisher = new Publisher(run.directory(), keeper, cuts, timeline, wasRestored);
+    boolean wasRestored =
+        !run.ask(replica -> Timeline.of(replica.ledger())).equals(new Timeline(0, 0));
+    publisher =
+        new Publisher(
+            run.directory(), keeper, cuts, () -> run.ask(LogKeeper::timelineOf), wasRestored);
     reader = new LogReader(cuts, keeper.store);
+  }
+
+  private static long timelineOf(Replica replica) {
+    Timeline line = Timeline.of(replica.ledger());
+    return (replica.ledger().roster().foundedMillis() * 31 + line.epoch()) * 31 + line.reopenings();
   }
 
   /** See {@link LogSource#read}. */

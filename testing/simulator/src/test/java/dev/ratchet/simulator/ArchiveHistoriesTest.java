@@ -60,6 +60,43 @@ class ArchiveHistoriesTest {
   }
 
   @Test
+  void aReopenedSiteDoesNotWaitForTheSiteWhoseWritesItGaveUp() {
+    begin(4, 2);
+    List<Machine> first = story.cluster.site("site0");
+    first.forEach(Machine::losePower);
+    story.seconds(8);
+    saveAndArchive("B");
+    all().forEach(Machine::losePower);
+    first.forEach(Machine::start);
+    requireClosed();
+
+    all().forEach(story.cluster.identities::expectNewIdentity);
+    first.forEach(Machine::reopen);
+
+    story.until(() -> first.stream().allMatch(Machine::serving));
+    story.settle();
+  }
+
+  @Test
+  void aSecondReopenOfTheSameDisksIsNotAskedForAgainAfterAPowerCut() {
+    begin(3, 1);
+    Map<Machine, DiskImage> disks = snapshots();
+    for (boolean archived : List.of(true, false)) {
+      archive.setRunning(archived);
+      disks.forEach(story.cluster::revert);
+      story.seconds(5);
+      story.server("A").reopen();
+      awaitAll();
+      saveAndArchive("A");
+    }
+
+    cutPower(all());
+    archive.setRunning(true);
+
+    awaitAll();
+  }
+
+  @Test
   void aRestoredDiskThatStartsAfterTheReopenTakesANewIdentityToo() {
     begin(4, 1);
     restoreAllAfterAWrite();

@@ -36,7 +36,7 @@ class BrokenCopyRulesTest extends BrokenRules {
             "a repair keeps nothing that a reopen gave up",
             OperatorsPrevail.NAME,
             "ReopenHistoriesTest.aRepairOfSuchADiskBringsNothingBack",
-            new Patch("Graft", "&& mayBeGivenUp(salvage)", "&& false")),
+            new Patch("Graft", "= mayBeGivenUp(salvage)", "= false")),
         rule(
             "a site's only member asks again after a pause",
             ReadsMoveForward.NAME,

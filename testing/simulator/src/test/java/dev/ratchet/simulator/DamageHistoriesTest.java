@@ -186,6 +186,55 @@ class DamageHistoriesTest {
   }
 
   @Test
+  void witnessesThatOnlyLackATokenSourceHoldUpNoRepair() {
+    Story story = Story.of(3);
+    Fact write = cutPowerUnderLoadOfA(story);
+    for (String witness : List.of("B", "C")) {
+      story.server(witness).distrustDisk();
+    }
+
+    story.server("A").findDamage(EnumSet.of(JOURNAL, STORE), 0.99);
+    story.cluster.living().forEach(Machine::start);
+
+    story.until(() -> story.shows("A", write) && story.shows("B", write));
+  }
+
+  @Test
+  void aDiskThatLostTheMarkOfAnOldReopenWithItsSummaryIsRepaired() {
+    Story story = Story.of(3, SHORT_RETENTION);
+    story.cluster.living().forEach(Machine::changeToken);
+    story.seconds(5);
+    story.cluster.living().forEach(Machine::reopen);
+    story.settle();
+    saveAndStore(story, "A");
+    story.seconds(8);
+    Fact write = cutPowerUnderLoadOfA(story);
+
+    story.server("A").changeToken();
+    story.server("A").findDamage(EnumSet.of(SUMMARY), 0);
+    story.cluster.living().forEach(Machine::start);
+
+    story.until(() -> story.shows("A", write));
+  }
+
+  /** Only A has the last writes, which are not saved. Returns the one before those. */
+  private static Fact cutPowerUnderLoadOfA(Story story) {
+    story.seconds(4);
+    story.warm("A");
+    Fact write = story.save("A");
+    story.stall("A", "B");
+    story.stall("A", "C");
+    for (int i = 0; i < 20; i++) {
+      story.send("A", SimEdit.Kind.MODIFY);
+      story.seconds(0.002);
+    }
+    story.network("A BC");
+    story.cluster.living().forEach(Machine::losePower);
+    story.cluster.heal();
+    return write;
+  }
+
+  @Test
   void aCopyThatHoldsTheWholeJournalNeedsNoWordOfAWitness() {
     Story story = Story.of(3);
     story.seconds(4);

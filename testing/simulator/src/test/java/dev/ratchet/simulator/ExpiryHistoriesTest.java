@@ -1,5 +1,7 @@
 package dev.ratchet.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.model.Write.Outcome;
@@ -102,6 +104,36 @@ class ExpiryHistoriesTest {
     story.revert("E", story.snapshot("A"));
     assertThat(story.staysAtGate("E")).isFalse();
     story.save("E");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItWaitUntilTheyExpire(boolean startsEmpty) {
+    Story story = Story.of(3).withClones(4);
+    "DEFG".chars().forEach(clone -> story.server(Character.toString(clone)).crash());
+    story.seconds(2);
+
+    story.revert("E", startsEmpty ? new DiskImage() : story.snapshot("A"));
+    assertThat(story.staysAtGate("E")).isFalse();
+    story.save("E");
+  }
+
+  @Test
+  void anAddressThatWasLeftDoesNotSayWhetherItsNextServerIsAClone() {
+    Story story = Story.of(4, Setting.SHORT_EXPIRY).withClones(1);
+    List.of("D", "E").forEach(server -> story.server(server).crash());
+    story.server("A").declareGone("s3");
+    story.seconds(EXPIRY_SECONDS);
+    story.server("A").readmit("s3");
+
+    story.revert("D", story.snapshot("A"));
+    story.cluster.wipe(story.server("E"));
+    story.settle();
+
+    assertThat(story.status("A").servers())
+        .filteredOn(ServerEntry::cloned)
+        .extracting(ServerEntry::address)
+        .containsExactly("s3");
   }
 
   @Test

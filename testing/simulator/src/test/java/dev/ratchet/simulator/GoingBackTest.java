@@ -1,5 +1,6 @@
 package dev.ratchet.simulator;
 
+import dev.ratchet.replication.ledger.Outage;
 import static dev.ratchet.simulator.Story.Setting.SMALL_POOLS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -162,12 +163,32 @@ class GoingBackTest {
     story.seconds(3);
     Fact write = story.save("C");
     story.server("C").crash();
-    DiskImage away = story.snapshot("C").unproven();
+    story.server("C").distrustDisk();
 
     goBack(way);
-    story.cluster.restore(story.server("C"), away, "its own disk");
+    story.server("C").start();
 
     story.until(() -> story.shows("A", write) && story.shows("C", write));
+  }
+
+  @Test
+  void onlyAStartThatFindsNoServerRunningIsAnOutage() {
+    begin(Story.of(3));
+    monday.forEach((machine, disk) -> {
+      story.cluster.revert(machine, disk);
+      story.settle();
+    });
+    assertThat(Outage.in(ledger("A"))).isEqualTo(new Outage(0, 0));
+
+    monday.keySet().forEach(Machine::losePower);
+    story.seconds(5);
+    story.settle();
+    Outage outage = Outage.in(ledger("A"));
+    story.restart("A");
+    story.settle();
+
+    assertThat(outage.untilMillis() - outage.fromMillis()).isBetween(5000L, 10_000L);
+    assertThat(Outage.in(ledger("A"))).isEqualTo(outage);
   }
 
   private void begin(Story begun) {

@@ -208,12 +208,24 @@ class TrimHistoriesTest {
   }
 
   @Test
-  void aFullServerKeepsWhatAnotherMayLack() {
+  void aFullServerTrimsWhatTheVotersHoldThoughADiscardedCloneIsListed() {
+    Story story = Story.of(3, SHORT_RETENTION, FEW_LAYERS).withClones(1);
+    story.server("D").dieForGood();
+    long usn = fillA(story);
+    story.save("B");
+
+    story.seconds(10);
+
+    assertThat(story.status("A").trimmedUsn()).isGreaterThanOrEqualTo(usn);
+  }
+
+  @Test
+  void aFullServerKeepsWhatOnlyABareMajorityHolds() {
     Story story = Story.of(5, SHORT_RETENTION);
     story.network("AB CDE");
     long usn = fillA(story);
     story.save("C");
-    story.network("ABCD E");
+    story.network("ABC DE");
     story.seconds(10);
     assertThat(story.notices("A", Notice.RESEEDING)).as("it has the same journal").isZero();
     assertThat(story.status("A").trimmedUsn()).isLessThan(usn);

@@ -71,7 +71,7 @@ public final class ChangeLogs implements Route, Cuts {
     needed = server.stamps();
     HistoryStore store = histories.of(sight);
     Publisher publisher =
-        new Publisher(server.directory(), new Rescues.Kept(store, server), this, 1, false);
+        new Publisher(server.directory(), new Rescues.Kept(store, server), this, () -> 1, false);
     int count = dice.oneIn(2) && !sight.model().hasCrowd() ? 1 + dice.below(4) : 5000;
     Publisher.Result result;
     do {

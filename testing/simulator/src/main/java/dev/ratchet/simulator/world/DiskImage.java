@@ -115,13 +115,6 @@ public final class DiskImage {
     return copy;
   }
 
-  /** As a start with no token source finds it, or one after a crash while changing witnesses. */
-  public DiskImage unproven() {
-    DiskImage copy = copy();
-    copy.identity = identity == null ? null : identity.unproven();
-    return copy;
-  }
-
   /** Keeps some prefix of what was not synced; most often nothing. */
   public void losePower(SplittableRandom random) {
     int unsynced = batches.size() - syncedBatches;

@@ -190,6 +190,11 @@ public final class Machine {
     }
   }
 
+  /** The next start cannot rule out a revert, as with no token source. */
+  public void distrustDisk() {
+    disk.identity = disk.identity == null ? null : disk.identity.unproven();
+  }
+
   /** Switches off and puts in another disk. The caller changes the token if the host would. */
   public void replaceDisk(DiskImage image) {
     powerOff();
