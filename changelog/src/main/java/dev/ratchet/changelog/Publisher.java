@@ -1,6 +1,5 @@
 package dev.ratchet.changelog;
 
-import java.util.function.LongSupplier;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.sync.DisplacedNames;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,9 +73,15 @@ public final class Publisher {
   private volatile long timeline;
   private @Nullable Reached reached;
 
-  /** {@code timelines} gives a number that differs between clusters, and each time one goes back. */
+  /**
+   * {@code timelines} gives a number that differs between clusters, and each time one goes back.
+   */
   public Publisher(
-      Directory directory, History history, Cuts cuts, LongSupplier timelines, boolean wasRestored) {
+      Directory directory,
+      History history,
+      Cuts cuts,
+      LongSupplier timelines,
+      boolean wasRestored) {
     this.directory = directory;
     this.history = history;
     store = history.store();

@@ -7,11 +7,11 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.recycle.Tombstones;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.follower.FollowerState;
+import dev.ratchet.server.Permit;
 import dev.ratchet.server.setup.FoundingTicket;
 import dev.ratchet.server.setup.Restoration;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -163,6 +163,34 @@ final class SitesTest {
         copy.tidy();
         assertThat(Tombstones.since(copy.published(), 0)).isEmpty();
       });
+    }
+  }
+
+  @Test
+  void aRestoreDoesNotTakeBackTheRemovalOfAStolenServer() throws Exception {
+    try (Hospital hospital = new Hospital(folder, "hub", "hub")) {
+      Machine stolen = hospital.addClinic("stolen", List.of());
+      Machine first = hospital.hub();
+      stolen.stop();
+      first.stop();
+      Path backup = first.snapshot();
+      first.start();
+      eventually(() -> assertThat(first.read("admin", "admin")).isNotNull());
+      Path note = folder.resolve("credentials/removed-read-only");
+      hospital.hub().write("dn: cn=stolen,cn=config", "changetype: delete");
+      eventually(() -> assertThat(note).isNotEmptyFile());
+
+      hospital.full.forEach(Machine::stop);
+      first.restore(backup);
+      Restoration.beginEpoch(first.data(), null, FoundingTicket.issue(null, _ -> {}));
+      hospital.full.getLast().restore(Files.createDirectory(folder.resolve("empty")));
+      for (Machine machine : hospital.full) {
+        machine.start();
+      }
+      stolen.start();
+
+      stolen.awaitState(FollowerState.SEEDING);
+      assertThat(Permit.enrolments(first.directory())).isEmpty();
     }
   }
 

@@ -1,10 +1,5 @@
 package dev.ratchet.server;
 
-import dev.ratchet.server.setup.EndedSecrets;
-import java.util.function.Function;
-import java.util.Map;
-import dev.ratchet.server.setup.UsedPools;
-import java.util.BitSet;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.model.MalformedException;
@@ -29,9 +24,11 @@ import dev.ratchet.security.hashing.SiteHelp;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
 import dev.ratchet.server.history.HistoryService;
+import dev.ratchet.server.setup.EndedSecrets;
 import dev.ratchet.server.setup.FoundingTicket;
 import dev.ratchet.server.setup.Restoration;
 import dev.ratchet.server.setup.Setup;
+import dev.ratchet.server.setup.UsedPools;
 import dev.ratchet.transfer.layer.LayerTransfer;
 import dev.ratchet.transfer.seed.SeedSupply;
 import dev.ratchet.transfer.seed.Seeding;
@@ -43,12 +40,15 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.ratchet.server;
 
-import dev.ratchet.server.setup.EndedSecrets;
 import dev.ratchet.model.Format;
 import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.peer.trust.Keyring;
@@ -13,6 +12,7 @@ import dev.ratchet.platform.Periodic;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.replication.Replica;
 import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.server.setup.EndedSecrets;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
@@ -173,7 +173,8 @@ final class RunSecrets implements KeyringSource {
       SecretHolders holders = new SecretHolders(replica.ledger().roster(), held);
       holders.noteReplacement(ownAddress, replica.timeMillis(), replica.operator()::mark);
       holders.noteOwn(ownAddress, replica.operator()::mark);
-      new EndedSecrets(held, replica.ledger().roster().marks()::under).note(replica.operator()::mark);
+      new EndedSecrets(held, replica.ledger().roster().marks()::under)
+          .note(replica.operator()::mark);
     }
     return writes;
   }

@@ -1,6 +1,5 @@
 package dev.ratchet.server;
 
-import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.Folder;
@@ -10,6 +9,7 @@ import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.peer.PeerBytes;
 import dev.ratchet.peer.PeerNetwork;
 import dev.ratchet.peer.Topic;
+import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.platform.Failures;
 import dev.ratchet.platform.StartStep;
 import dev.ratchet.replication.Replica;

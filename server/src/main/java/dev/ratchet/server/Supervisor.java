@@ -62,7 +62,7 @@ final class Supervisor {
   void start() {
     thread = StartStep.start("replica", this::supervise);
     Thread.ofPlatform().name("disk-watch").daemon().start(watch);
-    Thread.ofPlatform().name("pool-watch").daemon().start(new PoolWatch(server, this));
+    Thread.ofPlatform().name("host-notes").daemon().start(new HostNotes(server, this));
   }
 
   Optional<Run> run() {

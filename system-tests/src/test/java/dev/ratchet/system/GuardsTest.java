@@ -171,8 +171,23 @@ class GuardsTest {
     for (String suffix : List.of("", "-authority")) {
       Programs.run("cp", "-r", cluster.lab().credentials() + suffix, scratch).ok();
       ratchet(fork).failsWith("control the real cluster");
+      ratchet(
+              "fork",
+              "--config",
+              config,
+              "--data",
+              scratch.resolve("data"),
+              "--credentials",
+              scratch.resolve("test"))
+          .failsWith("control the real cluster");
       Disks.delete(scratch.resolve("credentials" + suffix));
     }
+    Path elsewhere =
+        Files.writeString(
+            scratch.resolve("elsewhere.conf"),
+            "data = data\naddress = ldap1.invalid:1\ncredentials = " + cluster.lab().credentials());
+    ratchet("fork", "--config", elsewhere, "--credentials", scratch.resolve("test"))
+        .failsWith("control the real cluster");
     ratchet(fork).ok();
   }
 

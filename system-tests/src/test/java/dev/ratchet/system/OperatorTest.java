@@ -160,7 +160,7 @@ class OperatorTest {
     cluster.awaitLog("extra", "ratchet readmit");
     cluster.ratchet("readmit", "s1").failsWith("was removed");
     // The lab has one host, and only this server of it is removed.
-    cluster.ratchet("remove", LabServer.HOST).failsWith("several servers");
+    cluster.ratchet("remove", LabServer.HOST).failsWith("several servers", "have been removed");
     cluster.ratchet("readmit", LabServer.HOST).ok();
     cluster.awaitServing("extra");
     cluster.lab("kill", "extra").ok();

@@ -1,6 +1,5 @@
 package dev.ratchet.admin.status;
 
-import dev.ratchet.replication.ledger.Outage;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.Event;
 import dev.ratchet.admin.api.Messages.Events;
@@ -18,6 +17,7 @@ import dev.ratchet.platform.Periodic;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.reconcile.api.Refusal;
 import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.ledger.Outage;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.record.ServerEntry;
 import dev.ratchet.server.Drain;

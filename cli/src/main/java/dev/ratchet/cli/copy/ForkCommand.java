@@ -8,6 +8,7 @@ import dev.ratchet.server.config.Setting;
 import dev.ratchet.server.setup.Fork;
 import dev.ratchet.server.setup.FoundingTicket;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ public final class ForkCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Path copy = data != null ? data : dataOf(Config.load(config));
+    Path copy = data != null && !isConfigured(data) ? data : dataOf(Config.load(config));
     Path authority =
         new Fork(copy, credentials, hosts.names)
             .run(FoundingTicket.issue(null, System.err::println));
@@ -60,6 +61,12 @@ public final class ForkCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** Any other data directory may lie beside a real server, which needs its credentials. */
+  private boolean isConfigured(Path given) throws IOException {
+    Path own = Files.isReadable(config) ? Config.load(config).data() : null;
+    return own != null && Files.exists(own) && Files.exists(given) && Files.isSameFile(own, given);
+  }
+
   private Path dataOf(Config own) {
     if (own.has(Setting.AUDIT_SYSLOG)) {
       throw new ConfigException(
@@ -67,7 +74,7 @@ public final class ForkCommand implements Callable<Integer> {
               + config
               + " first, or the tests would appear in the real audit log");
     }
-    Fork.requireOldCredentialsGone(own.credentials(), config);
+    Fork.requireOldCredentialsGone(own, config);
     return own.data();
   }
 }

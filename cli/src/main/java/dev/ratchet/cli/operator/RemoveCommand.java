@@ -68,8 +68,15 @@ public final class RemoveCommand implements Callable<Integer> {
     known.addAll(via.connect().get("removed", Removed.class).members());
     return names.stream()
         .filter(name -> {
+          boolean exact = listed.stream().anyMatch(it -> it.isCalled(name));
           List<Member> called = Member.allCalled(name, known, member -> member);
-          return called.isEmpty() || called.stream().anyMatch(listed::contains);
+          boolean anyListed = called.stream().anyMatch(listed::contains);
+          if (!exact && anyListed && !listed.containsAll(called)) {
+            throw new IllegalArgumentException(
+                "several servers are on %s, and some of them have been removed; give an address"
+                    .formatted(name));
+          }
+          return called.isEmpty() || anyListed;
         })
         .toList();
   }

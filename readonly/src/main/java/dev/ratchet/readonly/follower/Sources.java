@@ -33,7 +33,15 @@ final class Sources {
         ReadOnlyDirectory.load(file).map(in -> in.list(Messages.Listed::read)).orElse(List.of());
   }
 
-  synchronized void learn(List<Messages.Listed> listed) {
+  /** A configured peer that has left still names its site, which this server may have followed. */
+  synchronized void learn(List<Messages.Listed> present) {
+    Stream<Messages.Listed> left =
+        servers.stream()
+            .filter(old ->
+                peers.contains(old.address())
+                    && present.stream().noneMatch(it -> it.address().equals(old.address()))
+                    && present.stream().anyMatch(it -> it.site().equals(old.site())));
+    List<Messages.Listed> listed = Stream.concat(present.stream(), left).toList();
     if (unsaved || !listed.equals(servers)) {
       servers = listed;
       unsaved =

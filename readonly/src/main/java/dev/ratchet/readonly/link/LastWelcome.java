@@ -1,16 +1,17 @@
 package dev.ratchet.readonly.link;
 
-import dev.ratchet.replication.record.Reopenings;
-import dev.ratchet.replication.ledger.Timeline;
-import java.util.stream.Stream;
 import static java.util.Comparator.reverseOrder;
+
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Sha256;
 import dev.ratchet.peer.trust.ClusterSecret;
+import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.record.Epochs;
+import dev.ratchet.replication.record.Reopenings;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Follows the label of a server that has been welcomed. A whole restore or a reopen can take its

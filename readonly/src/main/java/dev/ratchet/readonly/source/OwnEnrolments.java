@@ -4,7 +4,6 @@ import dev.ratchet.model.RunId;
 import dev.ratchet.peer.trust.ServerCertificate;
 import dev.ratchet.readonly.link.Waits;
 import dev.ratchet.replication.identity.WholeRestore;
-import dev.ratchet.replication.record.Epochs;
 import dev.ratchet.server.Server;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,8 +23,7 @@ record OwnEnrolments(UUID cluster, boolean isFork) {
     UUID cluster = server.secret().clusterId();
     RunId fork = WholeRestore.originOfFork(cluster);
     return Waits.on(
-        server.ask(replica ->
-            new OwnEnrolments(cluster, replica.vector().head(fork) > 0  )),
+        server.ask(replica -> new OwnEnrolments(cluster, replica.vector().head(fork) > 0)),
         PATIENCE);
   }
 

@@ -1,7 +1,5 @@
 package dev.ratchet.readonly.source;
 
-import dev.ratchet.replication.record.Epochs;
-import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.model.Format;
 import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.peer.trust.ServerCertificate;
@@ -17,9 +15,12 @@ import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.readonly.link.Waits;
 import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.port.ReplicaStatus;
+import dev.ratchet.replication.record.Epochs;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.server.FollowerService;
+import dev.ratchet.server.RemovedEnrolments;
 import dev.ratchet.server.Server;
 import dev.ratchet.server.ServingParts;
 import io.netty.buffer.Unpooled;
@@ -122,6 +123,11 @@ public final class Source implements FollowerService {
         return;
       }
       Enrolment enrolment = found.orElseThrow();
+      if (enrolment.holdsIn(run.directory())
+          && new RemovedEnrolments(run.server().config().credentials())
+              .isRevived(enrolment.certificate(), run)) {
+        throw new IOException("it is about to be removed again");
+      }
       Link.accept(
           channel,
           LinkTls.ofSource(ServerCertificate.parse(enrolment.sourceKey()), enrolment.certificate()),
@@ -136,8 +142,8 @@ public final class Source implements FollowerService {
 
   /** A server that is open only for reads may lack any enrolment. */
   private boolean hasLost(LastWelcome last) throws IOException {
-    return journal.askInTurn(replica ->
-        replica.isPastGate() && last.mayPrecede(Timeline.of(replica.ledger())));
+    return journal.askInTurn(
+        replica -> replica.isPastGate() && last.mayPrecede(Timeline.of(replica.ledger())));
   }
 
   private ClusterSecret secret() {

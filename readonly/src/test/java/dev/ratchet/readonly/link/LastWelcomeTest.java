@@ -1,12 +1,12 @@
 package dev.ratchet.readonly.link;
 
-import dev.ratchet.replication.record.Reopenings;
-import dev.ratchet.replication.ledger.Timeline;
-import java.util.TreeMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.record.Epochs;
+import dev.ratchet.replication.record.Reopenings;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +17,9 @@ final class LastWelcomeTest {
     byte[] knock = new LastWelcome(new Credential.Label("north", 7), welcomed, "pem").encode();
     LastWelcome heard = LastWelcome.in(knock).orElseThrow();
 
-    assertThat(LongStream.of(0, 10, 15, 20, 30, 40).filter(epoch -> heard.mayPrecede(new Timeline(epoch, 0))))
+    assertThat(
+            LongStream.of(0, 10, 15, 20, 30, 40)
+                .filter(epoch -> heard.mayPrecede(new Timeline(epoch, 0))))
         .containsExactly(15L, 40L);
   }
 
@@ -27,7 +29,9 @@ final class LastWelcomeTest {
     Epochs welcomed = LastWelcome.historyOf(Epochs.NONE, known);
     LastWelcome heard = new LastWelcome(new Credential.Label("north", 7), welcomed, "pem");
 
-    assertThat(LongStream.of(0, 100, 150, 200, 300).filter(round -> heard.mayPrecede(new Timeline(0, round))))
+    assertThat(
+            LongStream.of(0, 100, 150, 200, 300)
+                .filter(round -> heard.mayPrecede(new Timeline(0, round))))
         .containsExactly(150L, 300L);
   }
 }

@@ -4,10 +4,8 @@ import dev.ratchet.model.Change;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;
-import dev.ratchet.replication.ledger.Claims;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Marks;
-import dev.ratchet.replication.ledger.PoolRange;
 import dev.ratchet.replication.port.Disk;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.replication.record.Control;
@@ -85,7 +83,7 @@ public final class WholeRestore {
             : List.of();
     // Safety rules: one-epoch, going-back-skips-pools.
     long number = ledger.epoch() + 1 + (random.nextLong() >>> (Long.SIZE - RANDOM_BITS));
-    List<Integer> skipped = 
+    List<Integer> skipped =
         ledger.claims().lacking(LostPools.after(ledger, used, poolCount, timeMillis), 0, poolCount);
     // The window moves at random, or two restores of one backup would share it.
     Epoch epoch = new Epoch(number, skipped, random.nextInt(poolCount));

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.join;
 
-import dev.ratchet.replication.record.Trust;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.identity.Suspicion;
 import dev.ratchet.replication.ledger.ArchiveMark;
@@ -8,6 +7,7 @@ import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.record.Position;
+import dev.ratchet.replication.record.Trust;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +93,8 @@ public final class ArchiveWitness {
 
   /** Whether the last run ended so that this one would give them up under a new identity. */
   boolean followsReopen() {
-    return self.identity().trust() == Trust.REPLACED && self.identity().reason().equals(Suspicion.REOPENED);
+    return self.identity().trust() == Trust.REPLACED
+        && self.identity().reason().equals(Suspicion.REOPENED);
   }
 
   /** The pools that the archive has named. */

@@ -116,7 +116,8 @@ public final class Gate {
         archive.pass();
         FormatUpgrade.raiseOldDisk(self, log);
         peers.membership().fence().accept();
-        if (poll.heardNoWholeDisk() || (first && poll.heardNoneRunning() && archive.givesUpWrites())) {
+        if (poll.heardNoWholeDisk()
+            || (first && poll.heardNoneRunning() && archive.givesUpWrites())) {
           reopening.write(archive.pools());
         }
         if (first && poll.heardNoneRunning()) {

@@ -73,8 +73,8 @@ final class Graft {
 
   /**
    * Appends what only a damaged disk's journal holds, unless the copy may lack changes that came
-   * before those, or a reopen may have given them up. Returns false if the result may lack anything that the disk has shown, or if the
-   * copy is of another epoch.
+   * before those, or a reopen may have given them up. Returns false if the result may lack anything
+   * that the disk has shown, or if the copy is of another epoch.
    */
   boolean add(Salvage salvage, RepairWitnesses witnesses) {
     // Safety rules: repair-covers-shown, one-epoch.

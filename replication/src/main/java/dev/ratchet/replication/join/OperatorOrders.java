@@ -1,8 +1,7 @@
 package dev.ratchet.replication.join;
 
-import dev.ratchet.replication.identity.LostPools;
 import dev.ratchet.replication.identity.LocalRun;
-import dev.ratchet.replication.identity.WholeRestore;
+import dev.ratchet.replication.identity.LostPools;
 import dev.ratchet.replication.ledger.Claims;
 import dev.ratchet.replication.ledger.Marks;
 import dev.ratchet.replication.ledger.Roster;
@@ -148,9 +147,7 @@ public final class OperatorOrders {
     List<Integer> pools = claims.lacking(noted, 0, poolCount);
     boolean showsAnother =
         gate.hasHeardEnough() && !claims.lacking(noted, Claims.NOTED_POOLS, poolCount).isEmpty();
-    if ((metIt || showsAnother)
-        && !pools.isEmpty()
-        && LostPools.canSkip(pools.size(), poolCount)) {
+    if ((metIt || showsAnother) && !pools.isEmpty() && LostPools.canSkip(pools.size(), poolCount)) {
       naming.nameForOperator();
       log.originate(0, new Control.Claim(pools));
     }

@@ -1,11 +1,11 @@
 package dev.ratchet.replication.join;
 
-import dev.ratchet.replication.ledger.Outage;
 import dev.ratchet.model.Format;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.identity.LostPools;
 import dev.ratchet.replication.ledger.Claims;
 import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.ledger.Outage;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.record.Control;

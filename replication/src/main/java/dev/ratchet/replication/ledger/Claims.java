@@ -104,7 +104,9 @@ public final class Claims {
     }
   }
 
-  /** Gives up pools that may have been claimed after a backup or a snapshot, and moves the window. */
+  /**
+   * Gives up pools that may have been claimed after a backup or a snapshot, and moves the window.
+   */
   void skip(List<Integer> pools, int newWindowStart) {
     // Safety rule: going-back-skips-pools.
     pools.forEach(claimed::set);

@@ -1,10 +1,10 @@
 package dev.ratchet.replication.port;
 
-import java.util.function.Function;
-import java.util.Map;
-import java.util.BitSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /** The machine and process around a replica. */
 public interface Host {
@@ -44,7 +44,9 @@ public interface Host {
     return false;
   }
 
-  /** The ID pools that this host has seen in use, in whichever history. The caller may change it. */
+  /**
+   * The ID pools that this host has seen in use, in whichever history. The caller may change it.
+   */
   default BitSet notedPools() {
     return new BitSet();
   }

@@ -1,10 +1,8 @@
 package dev.ratchet.replication.quorum;
 
-import dev.ratchet.replication.ledger.Electorate;
 import dev.ratchet.model.Stamp;
-import java.util.Objects;
-import java.util.function.Predicate;
 import dev.ratchet.replication.identity.LocalRun;
+import dev.ratchet.replication.ledger.Electorate;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
@@ -15,6 +13,8 @@ import dev.ratchet.replication.port.Journal;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.wire.Message.Proof;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,7 +124,6 @@ public final class Trimmer {
     poll.ask(electorate.members(base).stream().filter(holds.negate()).toList());
     return missing.isEmpty()
         || electorate.sets(base).stream()
-            .allMatch(
-                voters -> voters.stream().filter(holds).count() > (voters.size() + 1) / 2);
+            .allMatch(voters -> voters.stream().filter(holds).count() > (voters.size() + 1) / 2);
   }
 }

@@ -1,6 +1,5 @@
 package dev.ratchet.replication.record;
 
-import java.util.BitSet;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Change;
@@ -9,6 +8,7 @@ import dev.ratchet.model.Lift;
 import dev.ratchet.model.NewerFormatException;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.model.WriteNotice;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;

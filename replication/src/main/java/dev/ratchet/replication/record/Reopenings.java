@@ -12,8 +12,8 @@ import java.util.TreeMap;
  * that its server lacked.
  *
  * @param rounds by the invocation ID of the server that opened: the time, or more if it knew of a
- *     round as high. So two returns to the same disks have different rounds. Before format 7, rounds
- *     were counted from 1.
+ *     round as high. So two returns to the same disks have different rounds. Before format 7,
+ *     rounds were counted from 1.
  */
 public record Reopenings(SortedMap<String, Long> rounds) {
   public static final Reopenings NONE = new Reopenings(Collections.emptySortedMap());

@@ -12,8 +12,8 @@ import java.util.List;
 public enum Trust {
   SOUND,
   /**
-   * Nothing shows a revert, and nothing rules one out, as with no token source, after a removal,
-   * or after a repair that kept every change.
+   * Nothing shows a revert, and nothing rules one out, as with no token source, after a removal, or
+   * after a repair that kept every change.
    */
   UNPROVEN,
   /**

@@ -1,7 +1,5 @@
 package dev.ratchet.server.history;
 
-import dev.ratchet.replication.ledger.Timeline;
-import dev.ratchet.replication.Replica;
 import dev.ratchet.changelog.Cut;
 import dev.ratchet.changelog.Cuts;
 import dev.ratchet.changelog.LogReader;
@@ -10,7 +8,8 @@ import dev.ratchet.changelog.Publisher;
 import dev.ratchet.changelog.Slice;
 import dev.ratchet.changelog.StoredCuts;
 import dev.ratchet.history.MissingEvents;
-import dev.ratchet.replication.ledger.Roster;
+import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.ledger.Timeline;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -11,6 +11,7 @@ import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.record.Batch;
 import dev.ratchet.security.access.SettingEntries;
 import dev.ratchet.server.config.ClusterSettings;
+import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;
 import dev.ratchet.server.config.Setting;
 import dev.ratchet.transfer.backup.StoredEntries;
@@ -66,14 +67,17 @@ public record Fork(Path data, Path credentials, List<String> hostNames) {
 
   /**
    * Whoever tests on the clone could administer the real cluster with them. They are not deleted
-   * here, since this may be the authority's only copy. Credentials outside the folder of the
-   * configuration may serve other servers of this machine, as in a lab.
+   * here, since this may be the authority's only copy. A server on loopback may share credentials
+   * outside the folder of its configuration with others, as in a lab.
    */
-  public static void requireOldCredentialsGone(Path old, Path config) {
+  public static void requireOldCredentialsGone(Config own, Path config) {
+    Path old = own.credentials();
     Path authority = Credentials.defaultAuthority(old);
     Path folder = config.toAbsolutePath().normalize().getParent();
-    if (old.toAbsolutePath().normalize().startsWith(folder)
-        && (Credentials.exist(old) || Credentials.hasAuthority(authority))) {
+    boolean shared =
+        !old.toAbsolutePath().normalize().startsWith(folder)
+            && own.host().matches("localhost|127\\..*|\\[?::1]?");
+    if (!shared && (Credentials.exist(old) || Credentials.hasAuthority(authority))) {
       throw new ConfigException(
           "empty %s and %s first, since they control the real cluster; keep them elsewhere if this is their only copy"
               .formatted(old, authority));

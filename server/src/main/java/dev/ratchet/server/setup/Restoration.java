@@ -79,7 +79,8 @@ public final class Restoration {
     }
   }
 
-  private static void requireNoneServing(Ledger backup, Keyring keyring, Config server) throws IOException {
+  private static void requireNoneServing(Ledger backup, Keyring keyring, Config server)
+      throws IOException {
     Set<String> known = new HashSet<>(server.peers());
     backup.roster().active().forEach(entry -> known.add(entry.address()));
     List<String> serving =

@@ -1,10 +1,9 @@
 package dev.ratchet.server.setup;
 
-import dev.ratchet.replication.identity.LostPools;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.ratchet.platform.PrivateFiles;
-import dev.ratchet.replication.identity.WholeRestore;
+import dev.ratchet.replication.identity.LostPools;
 import dev.ratchet.replication.ledger.Claims;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.PoolRange;
@@ -51,7 +50,8 @@ public final class UsedPools {
   }
 
   /**
-   * The next note, if one is due. It stays more than a window ahead of the claims. For the replica's thread.
+   * The next note, if one is due. It stays more than a window ahead of the claims. For the
+   * replica's thread.
    */
   public Optional<BitSet> due(Ledger ledger) {
     Claims claims = ledger.claims();

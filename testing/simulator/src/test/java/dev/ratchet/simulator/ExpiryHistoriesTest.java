@@ -1,7 +1,5 @@
 package dev.ratchet.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.model.Write.Outcome;
@@ -12,6 +10,8 @@ import dev.ratchet.simulator.world.Fact;
 import dev.ratchet.simulator.world.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clones that fall silent. Here they expire after ten seconds. */
 class ExpiryHistoriesTest {

@@ -1,12 +1,12 @@
 package dev.ratchet.simulator;
 
-import dev.ratchet.replication.ledger.Outage;
 import static dev.ratchet.simulator.Story.Setting.SMALL_POOLS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.identity.LostPools;
 import dev.ratchet.replication.ledger.Claims;
 import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.ledger.Outage;
 import dev.ratchet.replication.ledger.PoolRange;
 import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.port.Tuning;

@@ -4,7 +4,6 @@ import dev.ratchet.replication.join.Testimony;
 import dev.ratchet.replication.port.Layers;
 import dev.ratchet.replication.record.LayerRef;
 import dev.ratchet.replication.wire.Message;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
