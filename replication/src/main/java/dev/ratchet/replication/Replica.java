@@ -350,7 +350,7 @@ public final class Replica {
       site.beginTurn();
       sequencer.advance();
       planner.advance();
-      streams.admit();
+      streams.admit(witnesses.awaitsList());
       checkOwnEntry();
       reverts.comparePresence();
       if (self.isServing()) {

@@ -54,7 +54,7 @@ public final class CatchUpPlanner {
     this.applier = applier;
     this.self = self;
     this.peers = peers;
-    offTreePulls = new OffTreePulls(self, log.ledger().roster());
+    offTreePulls = new OffTreePulls(self, peers.clock(), log.ledger().roster());
     meter = new CatchUpMeter(self, applier);
     site = new SiteFetches(peers, log.ledger().vector());
     supply = new LayerSupply(self, log, applier, peers, layers);
@@ -324,7 +324,7 @@ public final class CatchUpPlanner {
     if (site.areComing() || self.isOpen()) {
       return site.areComing();
     }
-    wanWaitEndsAt = wanWaitEndsAt < 0 ? self.now() + self.timing().reach() : wanWaitEndsAt;
+    wanWaitEndsAt = wanWaitEndsAt < 0 ? peers.clock().awake() + self.timing().reach() : wanWaitEndsAt;
     return peers.all().stream()
             .anyMatch(peer ->
                 peer.isLocal()
@@ -332,7 +332,7 @@ public final class CatchUpPlanner {
                     && !peer.isServing()
                     && !peer.isEmpty()
                     && peer.address().compareTo(self.address()) < 0)
-        && !self.reached(wanWaitEndsAt);
+        && !peers.clock().reached(wanWaitEndsAt);
   }
 
   /** A mount empties a serving store's cache, so it takes a longer backlog to be worth that. */

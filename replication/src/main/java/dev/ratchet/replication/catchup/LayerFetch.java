@@ -177,7 +177,7 @@ final class LayerFetch {
   }
 
   void ask(Peer peer) {
-    stage = new Asking(self.now() + PATIENCE_MILLIS);
+    stage = new Asking(peers.clock().awake() + PATIENCE_MILLIS);
     site.asking(peer);
     loan.ask(peer, vector.headsSince(0));
     if (!peer.isLocal()) {
@@ -226,10 +226,10 @@ final class LayerFetch {
       // A mate has asked over another link, and got its offer first.
       end();
     } else {
-      Taken taken = new Taken(peer, offer, gain, self.now(), wastesWan(peer, offer, gain.count()));
+      Taken taken = new Taken(peer, offer, gain, peers.clock().awake(), wastesWan(peer, offer, gain.count()));
       stage = new Copying(taken, new FetchPace(self, peers));
       storeTicket = loan.ticket();
-      healBeganAt = Math.min(healBeganAt, self.now());
+      healBeganAt = Math.min(healBeganAt, taken.beganAt);
       hasFiles = true;
       lackOfRoom = null;
       self.note(
@@ -278,9 +278,9 @@ final class LayerFetch {
   private boolean isSlowerThanReplay(Taken fetch) {
     double replayMillis = (double) REPLAY_MILLIS * fetch.gain.count() / self.tuning().healBacklog();
     return fetch.onTrial
-        && self.reached(fetch.beganAt + TRIAL_MILLIS)
+        && peers.clock().reached(fetch.beganAt + TRIAL_MILLIS)
         && layers.intake().bytes() * replayMillis
-            < (double) fetch.gain.bytes() * (self.now() - fetch.beganAt);
+            < (double) fetch.gain.bytes() * (peers.clock().awake() - fetch.beganAt);
   }
 
   /** From here on the source may fail, or supply another. */
@@ -381,7 +381,7 @@ final class LayerFetch {
     peers.reach(source.address());
     if (source.isLocal() ? !source.isInReach() : source.isClosed()) {
       fail(source, "it is out of reach");
-    } else if (stage instanceof Asking asking && self.reached(asking.patientUntil)) {
+    } else if (stage instanceof Asking asking && peers.clock().reached(asking.patientUntil)) {
       sources.passOver(source);
       fail(source, "it made no offer");
     } else if (stage instanceof Copying(Taken taken, FetchPace pace)) {
@@ -436,7 +436,7 @@ final class LayerFetch {
             + " layers with "
             + mount.count()
             + " changes, copied in "
-            + (self.now() - beganAt)
+            + (peers.clock().awake() - beganAt)
             + " ms");
   }
 
@@ -460,8 +460,8 @@ final class LayerFetch {
   /** Whether mates that were ready have mounted without this server, or have waited long enough. */
   private boolean isOutrun(Taken fetch) {
     if (!site.waiting().isEmpty()) {
-      awaitedAt = Math.min(awaitedAt, self.now());
-      return self.now() - awaitedAt
+      awaitedAt = Math.min(awaitedAt, peers.clock().awake());
+      return peers.clock().awake() - awaitedAt
           > MountBarrier.patienceMillis(
               awaitedAt - fetch.beganAt, standing() == Fitness.Fetch.LAGS);
     }
@@ -541,7 +541,7 @@ final class LayerFetch {
         loan.source() == null
             ? count
             : (long) ((double) count * layers.intake().bytes() / taken.gain.bytes());
-    return new ReplicaStatus.CatchUp(arrived, count - arrived, self.now() - taken.beganAt);
+    return new ReplicaStatus.CatchUp(arrived, count - arrived, peers.clock().awake() - taken.beganAt);
   }
 
   /** Why nothing can be fetched, as sentences; or null. */

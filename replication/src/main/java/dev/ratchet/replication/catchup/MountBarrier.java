@@ -1,5 +1,6 @@
 package dev.ratchet.replication.catchup;
 
+import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.MemberLists;
 import dev.ratchet.replication.link.Peer;
@@ -31,6 +32,7 @@ final class MountBarrier {
 
   private final LocalRun self;
   private final Peers peers;
+  private final AwakeClock clock;
   private final SiteFetches site;
   private final MemberLists members;
   private final long patientUntil;
@@ -42,6 +44,7 @@ final class MountBarrier {
 
   /**
    * Begins as this server is ready. Its last fetch began later than the heal if it changed source.
+   * Both times are awake ones.
    */
   MountBarrier(
       LocalRun self,
@@ -52,10 +55,11 @@ final class MountBarrier {
       long beganAt) {
     this.self = self;
     this.peers = peers;
+    clock = peers.clock();
     this.site = site;
     this.members = members;
     patientUntil = healBeganAt + LEAST_GRACE_MILLIS;
-    readyAt = self.now();
+    readyAt = clock.awake();
     graceMillis = Math.max(LEAST_GRACE_MILLIS, readyAt - beganAt);
     lullMillis = Math.max(LEAST_LULL_MILLIS, (readyAt - beganAt) / PARTS_OF_A_FETCH);
   }
@@ -72,7 +76,7 @@ final class MountBarrier {
   /** The mates that have kept this server waiting for over a grace. */
   List<String> overdue() {
     return mates().stream()
-        .filter(mate -> !site.isReady(mate) && self.now() - readyAt > graceMillis)
+        .filter(mate -> !site.isReady(mate) && clock.awake() - readyAt > graceMillis)
         .map(Peer::address)
         .toList();
   }
@@ -86,11 +90,11 @@ final class MountBarrier {
     mates.stream().filter(site::isReady).forEach(mate -> ready.add(mate.address()));
     if (ready.size() > mostReady) {
       mostReady = ready.size();
-      movedAt = self.now();
+      movedAt = clock.awake();
     }
-    return self.reached(readyAt + GRACES_WITHOUT_QUORUM * graceMillis)
+    return clock.reached(readyAt + GRACES_WITHOUT_QUORUM * graceMillis)
         || (members.hasQuorum(ready)
             && (site.goneAhead().isPresent()
-                || self.reached(Math.max(patientUntil, movedAt + lullMillis))));
+                || clock.reached(Math.max(patientUntil, movedAt + lullMillis))));
   }
 }

@@ -1,5 +1,6 @@
 package dev.ratchet.replication.catchup;
 
+import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Roster;
 import dev.ratchet.replication.link.InboundReplication;
@@ -24,10 +25,12 @@ final class OffTreePulls {
   }
 
   private final LocalRun self;
+  private final AwakeClock clock;
   private final Roster roster;
   private final Map<Peer, Watch> watches = new HashMap<>();
 
-  OffTreePulls(LocalRun self, Roster roster) {
+  OffTreePulls(LocalRun self, AwakeClock clock, Roster roster) {
+    this.clock = clock;
     this.roster = roster;
     this.self = self;
   }
@@ -44,9 +47,9 @@ final class OffTreePulls {
       Watch watch = watches.computeIfAbsent(peer, _ -> new Watch());
       if (watch.asked && inbound.backlog() < watch.backlog) {
         watch.backlog = inbound.backlog();
-        watch.askAt = self.now() + PAUSE_MILLIS;
+        watch.askAt = clock.awake() + PAUSE_MILLIS;
         watch.asked = false;
-      } else if (!watch.asked && self.now() >= watch.askAt) {
+      } else if (!watch.asked && clock.awake() >= watch.askAt) {
         watch.asked = true;
         inbound.retryIfBehind();
         inbound.refresh();

@@ -39,6 +39,7 @@ final class Admission {
   private long changesBeforeDrain;
   private long confirmedUsn;
   private long movedAt;
+  private boolean awaitsList;
 
   Admission(LocalRun self, Log log, Applier applier, Peers peers, Pacing pacing) {
     this.pacing = pacing;
@@ -70,6 +71,10 @@ final class Admission {
     if (log.lastUsn() - pacing.laggingUsn() >= tail && entersSite(peer)) {
       return false;
     }
+    if (awaitsList && self.isServing()) {
+      // The list counts once all that its holders have is pulled, so the tail cannot shrink sooner.
+      return true;
+    }
     boolean awaited =
         peer.needsMeAsWitness()
             || peer.inbound().isAwaited()
@@ -90,11 +95,12 @@ final class Admission {
    * for this server's own confirmation: mutual witnesses would deadlock.
    */
   private boolean overdraws(InboundReplication inbound) {
-    long applying = applier.liveChangesUpTo(applier.confirmedUsn());
     if (!inbound.nextIsBacklog()) {
-      return applying < (inbound.nextIsLive() ? LONGEST_TAIL : tail);
+      return inbound.nextIsLive()
+          ? applier.liveChangesUpTo(applier.confirmedUsn()) < LONGEST_TAIL
+          : !waitsForStore();
     }
-    if (applying >= tail) {
+    if (waitsForStore()) {
       return false;
     }
     // Room for the peer's tail beside this server's own, and more only to break a standstill.
@@ -113,6 +119,11 @@ final class Admission {
     return stuck;
   }
 
+  /** Whether the store has a whole tail of confirmed changes to apply. */
+  boolean waitsForStore() {
+    return applier.liveChangesUpTo(applier.confirmedUsn()) >= tail;
+  }
+
   private long unapplied() {
     return applier.liveChangesUpTo(log.lastUsn());
   }
@@ -122,7 +133,8 @@ final class Admission {
   }
 
   /** Called on every turn, before {@link #admits}. */
-  void measure() {
+  void measure(boolean nowAwaitsList) {
+    awaitsList = nowAwaitsList;
     if (applier.confirmedUsn() > confirmedUsn) {
       confirmedUsn = applier.confirmedUsn();
       movedAt = self.now();

@@ -54,6 +54,7 @@ public final class InboundReplication {
   private record Unsynced(long ticket, long position) {}
 
   private final LocalRun self;
+  private final AwakeClock clock;
   private final Log log;
   private final Peer peer;
   private final Vector vector;
@@ -94,8 +95,9 @@ public final class InboundReplication {
   /** The end of what the peer itself has sent. Its later changes may have come by the tree. */
   private long sentUsn;
 
-  InboundReplication(LocalRun self, Log log, Peer peer) {
+  InboundReplication(LocalRun self, AwakeClock clock, Log log, Peer peer) {
     this.self = self;
+    this.clock = clock;
     this.log = log;
     this.peer = peer;
     vector = log.ledger().vector();
@@ -202,7 +204,7 @@ public final class InboundReplication {
   private void enter(State next) {
     peer.wake();
     state = next;
-    movedAt = self.now();
+    movedAt = clock.awake();
     stream++;
     waiting.clear();
     arrivals.clear();
@@ -261,7 +263,7 @@ public final class InboundReplication {
 
   private Changes take() {
     arrivals.remove();
-    movedAt = self.now();
+    movedAt = clock.awake();
     Changes message = waiting.remove();
     takenWeight += message.weight();
     return message;

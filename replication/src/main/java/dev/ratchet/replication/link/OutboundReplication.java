@@ -72,6 +72,7 @@ public final class OutboundReplication {
   private static final long UNTIMED_ROUND_TRIP_MILLIS = 1000;
 
   private final LocalRun self;
+  private final AwakeClock clock;
   private final Log log;
   private final Peer peer;
   private final HighestUsns heads = new HighestUsns();
@@ -114,8 +115,9 @@ public final class OutboundReplication {
   private long timedAt;
   private long timedInFlight;
 
-  OutboundReplication(LocalRun self, Log log, Peer peer) {
+  OutboundReplication(LocalRun self, AwakeClock clock, Log log, Peer peer) {
     this.self = self;
+    this.clock = clock;
     this.log = log;
     this.peer = peer;
     heads.raise(peer.run(), Long.MAX_VALUE);
@@ -136,7 +138,7 @@ public final class OutboundReplication {
     takenWeight = 0;
     timedWeight = 0;
     windowWeight = 0;
-    windowAt = self.now();
+    windowAt = clock.awake();
     raise(request.heads());
   }
 
@@ -160,7 +162,7 @@ public final class OutboundReplication {
       takenWeight = ack.takenWeight();
       if (takenWeight - windowWeight >= window()) {
         windowWeight = takenWeight;
-        windowAt = self.now();
+        windowAt = clock.awake();
       }
     }
   }
@@ -443,7 +445,7 @@ public final class OutboundReplication {
 
   /** A bulk stream that mostly waits for its puller takes nothing from the others. */
   boolean usesSlot() {
-    return bulk && !(isWindowFull() && self.now() - windowAt > self.timing().stuck());
+    return bulk && !(isWindowFull() && clock.awake() - windowAt > self.timing().stuck());
   }
 
   public boolean isActive() {

@@ -85,11 +85,11 @@ public final class Peer {
     theirPulse = hello.pulse();
     durableUsn = theirPulse.durableUsn();
     heardAt = self.now();
-    wholeMessageAt = self.now();
+    wholeMessageAt = heardAwakeAt;
     sentAt = self.now();
     neededAt = self.now();
-    inbound = new InboundReplication(self, log, this);
-    outbound = new OutboundReplication(self, log, this);
+    inbound = new InboundReplication(self, clock, log, this);
+    outbound = new OutboundReplication(self, clock, log, this);
     questions = new Questions(self, log, this);
   }
 
@@ -175,7 +175,7 @@ public final class Peer {
 
   void heard(Message message) {
     heard();
-    wholeMessageAt = heardAt;
+    wholeMessageAt = heardAwakeAt;
     if (message instanceof Pulse pulse) {
       theirPulse = pulse;
       reportedDurable(pulse.durableUsn());
@@ -258,18 +258,19 @@ public final class Peer {
     return closed;
   }
 
-  public long silentMillis() {
+  /** The age of its last word. That says whether the link has lapsed, and nothing of the peer. */
+  long silentMillis() {
     return self.now() - heardAt;
   }
 
-  /** For how long after that uptime it has been sending other messages. */
-  long talkedMillisSince(long uptimeMillis) {
-    return wholeMessageAt - uptimeMillis;
+  /** For how long after that awake time it has been sending other messages. */
+  long talkedMillisSince(long awakeMillis) {
+    return wholeMessageAt - awakeMillis;
   }
 
   /** How long one message has been arriving, which holds up all that the peer has sent since. */
   public long arrivingMillis() {
-    return heardAt - wholeMessageAt;
+    return heardAwakeAt - wholeMessageAt;
   }
 
   /** Has the peer pull and confirm this journal up to a USN, one question at a time. */
@@ -311,7 +312,7 @@ public final class Peer {
   }
 
   public boolean isInReach() {
-    return !closed && silentMillis() < self.timing().reach();
+    return !closed && quietMillis() < self.timing().reach();
   }
 
   /** In reach, past its gate, and able to take changes. */

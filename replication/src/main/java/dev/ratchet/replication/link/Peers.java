@@ -35,7 +35,6 @@ public final class Peers {
     void forgetFailures(long now) {
       failures = 0;
       retryAt = now;
-      startedAt = now;
     }
   }
 
@@ -88,8 +87,8 @@ public final class Peers {
       Dial dial = dials.computeIfAbsent(address, _ -> new Dial());
       if (!dial.pending && self.reached(dial.retryAt)) {
         dial.pending = true;
-        dial.startedAt = self.now();
-        strangers.put(network.connect(address), new Stranger(address, self.now(), false));
+        dial.startedAt = clock.awake();
+        strangers.put(network.connect(address), new Stranger(address, clock.awake(), false));
       }
     }
     return peer;
@@ -110,7 +109,7 @@ public final class Peers {
     return dial != null
         && dial.pending
         && dial.failures == 0
-        && !self.reached(dial.startedAt + self.patience().dial());
+        && !clock.reached(dial.startedAt + self.patience().dial());
   }
 
   /** Whether there is no link to the address, and the last attempt at one failed. */
@@ -206,7 +205,7 @@ public final class Peers {
   public void opened(long link) {
     strangers.merge(
         link,
-        new Stranger(null, self.now(), true),
+        new Stranger(null, clock.awake(), true),
         (dial, _) -> new Stranger(dial.address, dial.since, true));
     Ledger ledger = log.ledger();
     outbox.add(
@@ -274,7 +273,7 @@ public final class Peers {
     for (Map.Entry<Long, Stranger> entry : List.copyOf(strangers.entrySet())) {
       Stranger dial = entry.getValue();
       if (address.equals(dial.address)
-          && (!dial.saidHello || self.now() - dial.since > self.patience().dial())) {
+          && (!dial.saidHello || clock.awake() - dial.since > self.patience().dial())) {
         long link = entry.getKey();
         network.close(link);
         strangers.remove(link);
@@ -305,7 +304,7 @@ public final class Peers {
   /** When two servers dial each other at once, both keep the link that the lower address made. */
   private boolean outranks(Peer old, Hello hello, boolean dialled) {
     boolean iAmLower = self.address().compareTo(hello.address()) < 0;
-    return old.isInReach()
+    return old.silentMillis() < timing().reach()
         && old.run().equals(hello.run())
         && old.wasDialled() != dialled
         && old.wasDialled() == iAmLower;
@@ -365,7 +364,7 @@ public final class Peers {
       dials.values().forEach(dial -> dial.forgetFailures(self.now()));
     }
     for (Map.Entry<Long, Stranger> entry : List.copyOf(strangers.entrySet())) {
-      if (self.now() - entry.getValue().since > self.patience().greeting()) {
+      if (clock.awake() - entry.getValue().since > self.patience().greeting()) {
         long link = entry.getKey();
         network.close(link);
         closed(link);

@@ -105,7 +105,7 @@ public final class Streams {
       case Message.Readmitted back -> peers.membership().received(back);
       case Rejection rejection ->
           self.note(Notice.ALARM, peer.address() + " rejects this server: " + rejection.reason());
-      case Compare _ -> peer.send(new Heads(headsFor(peer)));
+      case Compare _ -> tellHeads(peer);
       case SeedAsk ask -> lendSeedSlot(peer, ask.wanted());
       case SiteMessage _,
           LayerMessage _,
@@ -123,9 +123,15 @@ public final class Streams {
     return true;
   }
 
-  private List<Position> headsFor(Peer peer) {
-    List<Position> heads = log.ledger().recentHeads();
-    return peer.isLocal() ? heads : log.largeChanges().due(heads, self.now());
+  /**
+   * The heads of a server that waits for its store stand still. The asker would take that for a gap
+   * in the tree, and make this server its parent just when it can pass nothing on.
+   */
+  private void tellHeads(Peer peer) {
+    if (!admission.waitsForStore()) {
+      List<Position> heads = log.ledger().recentHeads();
+      peer.send(new Heads(peer.isLocal() ? heads : log.largeChanges().due(heads, self.now())));
+    }
   }
 
   private void start(Peer peer, Pull pull) {
@@ -167,11 +173,15 @@ public final class Streams {
     return used < self.tuning().bulkSlots();
   }
 
-  /** Journals waiting changes as far as credit allows, starting with a different link each turn. */
-  public void admit() {
+  /**
+   * Journals waiting changes as far as credit allows, starting with a different link each turn.
+   *
+   * @param awaitsList whether nothing can be confirmed before a new witness list counts
+   */
+  public void admit(boolean awaitsList) {
     List<Peer> active = peers.active();
     turn++;
-    admission.measure();
+    admission.measure(awaitsList);
     admit(active, true);
     admit(active, false);
   }

@@ -67,7 +67,7 @@ public final class Expiry {
     // Safety rule: silence-keeps-sites.
     String address = clone.address();
     if (roster.hasDeparted(address) || peers.reach(address) != null) {
-      heardAt.put(address, self.now());
+      heardAt.put(address, peers.clock().awake());
       return true;
     } else if (peers.isUndecided(address)) {
       return false;
@@ -92,8 +92,8 @@ public final class Expiry {
   }
 
   private void countSilence(String address) {
-    if (self.now() - heardAt.computeIfAbsent(address, _ -> self.now())
-        > self.tuning().expiryMillis()) {
+    long now = peers.clock().awake();
+    if (now - heardAt.computeIfAbsent(address, _ -> now) > self.tuning().expiryMillis()) {
       heardAt.remove(address);
       log.originate(0, new Departure(address, roster.version(address), false));
       self.note(

@@ -162,15 +162,15 @@ public final class Voters {
       if (takeSign(voter) || serving.contains(voter)) {
         silentSince.remove(voter);
       } else {
-        silentSince.putIfAbsent(voter, self.now());
+        silentSince.putIfAbsent(voter, peers.clock().awake());
       }
     }
     return serving;
   }
 
   private boolean isLongSilent(String voter) {
-    return self.now() - silentSince.getOrDefault(voter, self.now())
-        > self.tuning().voterPatienceMillis();
+    long now = peers.clock().awake();
+    return now - silentSince.getOrDefault(voter, now) > self.tuning().voterPatienceMillis();
   }
 
   /** Whether a new presence of that voter has come, by any way. */
@@ -189,7 +189,7 @@ public final class Voters {
     serving.forEach(voter -> sitesInReach.add(choice.siteOf(voter)));
     if (!reachedAnotherSite && sitesInReach.size() > 1) {
       // No sign could come before, so the silence so far says nothing.
-      silentSince.replaceAll((_, _) -> self.now());
+      silentSince.replaceAll((_, _) -> peers.clock().awake());
     }
     reachedAnotherSite = sitesInReach.size() > 1;
     boolean missed =

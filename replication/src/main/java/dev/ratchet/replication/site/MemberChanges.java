@@ -176,7 +176,7 @@ final class MemberChanges {
     });
     if (!agree(proposed, agreed, vouched)) {
       poll.renewOpened();
-      if (self.now() - polledAt > self.timing().ballot() && peers.backlog() == 0) {
+      if (peers.clock().awake() - polledAt > self.timing().ballot() && peers.backlog() == 0) {
         beginPoll(proposal, null);
       }
     } else if (first == null) {
@@ -186,7 +186,7 @@ final class MemberChanges {
       Map<String, Poll.Answer> counted = new LinkedHashMap<>(answers);
       counted.keySet().retainAll(agreed);
       beginPoll(proposal, counted);
-    } else if (self.reached(polledAt + self.timing().longestHold())) {
+    } else if (peers.clock().reached(polledAt + self.timing().longestHold())) {
       log.originate(0, new MemberRecord.Settled(site, proposal));
       proposal = null;
       self.note(Notice.SITE_WHOLE, "the site's members are now " + String.join(", ", proposed));
@@ -202,13 +202,13 @@ final class MemberChanges {
         && electors(proposed).stream()
             .filter(address -> !answered.contains(address) && peers.isInReach(address))
             .anyMatch(address ->
-                poll.hasReplied(address) || !self.reached(polledAt + self.timing().rescue()));
+                poll.hasReplied(address) || !peers.clock().reached(polledAt + self.timing().rescue()));
   }
 
   private void beginPoll(Stamp stamp, @Nullable Map<String, Poll.Answer> answers) {
     firstAnswers = answers;
     poll = new Poll(peers, stamp.originUsn(), Proof.DURABLE);
-    polledAt = self.now();
+    polledAt = peers.clock().awake();
     self.again();
   }
 }

@@ -179,7 +179,7 @@ public final class ParentChoice {
   private boolean isUsable(Peer peer) {
     return peer.isFit()
         && !hasFrozen(peer)
-        && peer.silentMillis() < self.timing().quiet()
+        && peer.quietMillis() < self.timing().quiet()
         && peer.inbound().state() != InboundReplication.State.BROKEN;
   }
 

@@ -48,10 +48,10 @@ public final class Spare {
       asked = true;
       peer.send(new Compare());
     }
-    if (self.now() < nextAt) {
+    if (peers.clock().awake() < nextAt) {
       return;
     }
-    nextAt = self.now() + STEP_MILLIS;
+    nextAt = peers.clock().awake() + STEP_MILLIS;
     List<ServerEntry> servers = ledger.roster().active();
     long before = shortfall;
     if (address == null && !servers.isEmpty()) {
@@ -69,7 +69,7 @@ public final class Spare {
   public void received(Peer peer, Heads heads) {
     if (peer.address().equals(address)) {
       lacking.addAll(heads.heads());
-      nextAt = self.now() + (measure() == 0 ? 0 : STEP_MILLIS);
+      nextAt = peers.clock().awake() + (measure() == 0 ? 0 : STEP_MILLIS);
     }
   }
 
@@ -86,6 +86,6 @@ public final class Spare {
     asked = false;
     steps = 0;
     lacking.clear();
-    nextAt = self.now() + PAUSE_MILLIS + self.random().nextLong(PAUSE_MILLIS);
+    nextAt = peers.clock().awake() + PAUSE_MILLIS + self.random().nextLong(PAUSE_MILLIS);
   }
 }

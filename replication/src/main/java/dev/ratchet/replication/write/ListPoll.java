@@ -28,7 +28,7 @@ final class ListPoll {
     this.ledger = ledger;
     this.peers = peers;
     poll = new Poll(peers, usn, Proof.DURABLE);
-    beganAt = self.now();
+    beganAt = peers.clock().awake();
   }
 
   /** Advances the poll. The caller vouches that this server's own disk has the list. */
@@ -43,7 +43,7 @@ final class ListPoll {
     members.remove(self.address());
     Set<String> hoped = new HashSet<>(members);
     hoped.removeIf(peers::hasFailed);
-    if (!suffice(hoped, members, voters) || self.reached(beganAt + self.patience().members())) {
+    if (!suffice(hoped, members, voters) || peers.clock().reached(beganAt + self.patience().members())) {
       poll.ask(electorate.members(voters));
     }
     return suffice(poll.ask(members).keySet(), members, voters);

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * cannot skip that wait.
  */
 public final class Witnesses {
-  /** The USN that a witness was first seen to lack, and when. */
+  /** The USN that a witness was first seen to lack, and the awake time of that. */
   private record Debt(long usn, long since) {}
 
   /**
@@ -338,9 +338,9 @@ public final class Witnesses {
         || (peer != null
             && present
             && (peer.outbound().heldUsn() >= debt.usn || isSpare(address)))) {
-      debts.put(address, new Debt(log.lastUsn(), self.now()));
+      debts.put(address, new Debt(log.lastUsn(), peers.clock().awake()));
       barredUntil.remove(address);
-    } else if (self.now() - debt.since > self.patience().witness()) {
+    } else if (peers.clock().awake() - debt.since > self.patience().witness()) {
       if (peer != null && peer.isServing()) {
         barredUntil.put(address, self.now() + self.patience().laggard());
       }
@@ -403,6 +403,11 @@ public final class Witnesses {
                         && mate.isLocal()
                         && mate.isServing()
                         && mate.quietMillis() < self.timing().quiet());
+  }
+
+  /** Whether nothing more can be confirmed before a new list counts. */
+  public boolean awaitsList() {
+    return pending != null && !anyInReach(pending.kept());
   }
 
   /** Whether a write made now can be expected to be confirmed. */

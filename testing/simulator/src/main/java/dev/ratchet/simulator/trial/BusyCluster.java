@@ -41,6 +41,7 @@ final class BusyCluster {
   private final int writesPerSecond;
   private final SplittableRandom random;
   private final Set<Machine> spared = new HashSet<>();
+  private int payloadBytes = PAYLOAD_BYTES;
 
   /** The size of a trial's cluster, and of its load. */
   record Shape(
@@ -130,6 +131,11 @@ final class BusyCluster {
     spared.add(machine);
   }
 
+  /** The size of each write of the load from now on. */
+  void setPayloadBytes(int bytes) {
+    payloadBytes = bytes;
+  }
+
   /** Writes arrive at random times, each at a random server that is serving. */
   void load(long duration) {
     loadUntil(() -> false, duration);
@@ -155,7 +161,7 @@ final class BusyCluster {
       if (machine.serving() && !spared.contains(machine)) {
         SimEdit.Kind kind =
             random.nextInt(ADD_ONE_IN) == 0 ? SimEdit.Kind.ADD : SimEdit.Kind.MODIFY;
-        cluster.send(machine, new SimSession(), kind, PAYLOAD_BYTES);
+        cluster.send(machine, new SimSession(), kind, payloadBytes);
       }
     }
     return done.getAsBoolean();

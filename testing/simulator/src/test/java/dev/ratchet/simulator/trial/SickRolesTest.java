@@ -82,10 +82,19 @@ class SickRolesTest {
     assertThat(cluster.living()).allMatch(machine -> Cluster.status(machine).warnings().isEmpty());
   }
 
-  /** An open bug: journal/bugs/conditional-writes-wait-for-a-lossy-leaf.md. */
+  /**
+   * An open bug: journal/bugs/conditional-writes-wait-for-a-lossy-leaf.md. The wait depends on which
+   * packets are lost, so the search stops at the first seed that doubles it.
+   */
   @Test
   void conditionalWritesStillWaitForALossyLeaf() {
-    found(6, 2, 200);
+    assertThat(LongStream.range(1, 9).anyMatch(this::lossyLeafDoublesConditionalWrites))
+        .as("expected to be slow")
+        .isTrue();
+  }
+
+  private boolean lossyLeafDoublesConditionalWrites(long seed) {
+    found(6, 2, 200, seed);
     Machine client = busy.site("site0").getFirst();
     writeConditionally(client, 2);
     long usual = timeConditionalWrites(client);
@@ -93,7 +102,7 @@ class SickRolesTest {
     afflict(busy.site("site1").getLast(), "lossy");
     busy.load(8 * SECOND);
 
-    assertThat(timeConditionalWrites(client)).as("expected to be slow").isGreaterThan(2 * usual);
+    return timeConditionalWrites(client) > 2 * usual;
   }
 
   /**
