@@ -88,7 +88,10 @@ final class ReadLeases {
   private long validUntil = -NEVER;
   private long turn;
   private long wantedUntil;
-  private long blockedSince = NEVER;
+
+  /** Since when, in awake time, requests could not count on an answer. */
+  private long behindSince = NEVER;
+
   private long nextFetchAt;
 
   /** No ask is due before then, unless a grant or a request comes or another panel is named. */
@@ -331,9 +334,16 @@ final class ReadLeases {
         validUntil <= now
             && leases.values().stream().anyMatch(lease -> !lease.isMet())
             && !suffice(this::responds);
-    blockedSince = blocked ? Math.min(blockedSince, clock.awake()) : NEVER;
-    if (blocked) {
+    boolean behind =
+        blocked
+            || ((!waiting.isEmpty() || behindSince != NEVER)
+                && validUntil <= now
+                && !suffice(lease -> lease.validUntil() > now - mostLagMillis()));
+    behindSince = behind ? Math.min(behindSince, clock.awake()) : NEVER;
+    if (behind) {
       use();
+    }
+    if (blocked) {
       fetchFloor();
     }
     if (clock.awake() >= wantedUntil || validUntil == NEVER) {
@@ -405,7 +415,7 @@ final class ReadLeases {
   /** Bridges a cut that keeps the tree from delivering a change. */
   private void fetchFloor() {
     long patience = self.timing().lease();
-    if (clock.awake() >= Math.max(blockedSince + patience, nextFetchAt) && peers.backlog() == 0) {
+    if (clock.awake() >= Math.max(behindSince + patience, nextFetchAt) && peers.backlog() == 0) {
       nextFetchAt = clock.awake() + patience;
       List<Lease> unmet = leases.values().stream().filter(lease -> !lease.isMet()).toList();
       if (unmet.get(self.random().nextInt(unmet.size())).grantor.peer() instanceof Peer peer) {
@@ -428,11 +438,19 @@ final class ReadLeases {
 
   /** Whether this server has for some time been unable to show what its site does. */
   boolean isBehind() {
-    return behindMillis() > self.timing().request() / 2;
+    return behindMillis() > mostLagMillis();
+  }
+
+  /**
+   * A request may wait for two floors in a row. So a server has caught up only if it reaches one in
+   * half of a request's time, and not whenever it has reached an old one.
+   */
+  private long mostLagMillis() {
+    return self.timing().request() / 2;
   }
 
   long behindMillis() {
-    return Math.max(clock.awake() - blockedSince, started ? 0 : heads.uncommonMillis());
+    return Math.max(clock.awake() - behindSince, started ? 0 : heads.uncommonMillis());
   }
 
   void abandon() {

@@ -74,6 +74,22 @@ class CannotServeTest {
     assertThat(closedWithin(5 * SECOND)).isEmpty();
   }
 
+  /** It reaches each floor in the end, and is then as far behind as before. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void aServerThatStaysBehindStaysClosedUntilItHasCaughtUp(int seconds) {
+    found(4, 1);
+    Machine behind = cluster.living().getLast();
+    busy.spare(behind);
+    behind.setApplyRate(75);
+    busy.write(cluster.living().subList(0, 1), 75 * (seconds + 1));
+    cluster.send(behind, new SimSession(), null, 0);
+    busy.load(10 * SECOND + 100 * MILLISECOND);
+    assertThat(busy.loadUntil(() -> !isClosed(behind), 10 * SECOND)).isFalse();
+    behind.setApplyRate(10_000);
+    assertThat(busy.loadUntil(() -> !isClosed(behind), (seconds + 3) * SECOND)).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"full", "hung", "starved"})
   void aSiteThatIsAllAlikeStaysOpen(String fault) {
