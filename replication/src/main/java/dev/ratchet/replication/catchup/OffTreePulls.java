@@ -45,9 +45,9 @@ final class OffTreePulls {
         continue;
       }
       Watch watch = watches.computeIfAbsent(peer, _ -> new Watch());
-      if (watch.asked && inbound.backlog() < watch.backlog) {
+      if (watch.asked && (inbound.backlog() < watch.backlog || inbound.treeMillis() > 0)) {
         watch.backlog = inbound.backlog();
-        watch.askAt = clock.awake() + PAUSE_MILLIS;
+        watch.askAt = clock.awake() + Math.max(PAUSE_MILLIS, inbound.treeMillis());
         watch.asked = false;
       } else if (!watch.asked && clock.awake() >= watch.askAt) {
         watch.asked = true;
@@ -57,7 +57,7 @@ final class OffTreePulls {
     }
   }
 
-  /** False once the peer's backlog has failed to shrink. */
+  /** False once the peer's backlog has neither shrunk nor moved on. */
   boolean holdsBack(Peer peer) {
     Watch watch = watches.get(peer);
     return watch != null

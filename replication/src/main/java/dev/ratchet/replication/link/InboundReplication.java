@@ -82,6 +82,7 @@ public final class InboundReplication {
   private long floorUsn;
   private long backlog;
   private long retryAt;
+  private long treeMillis;
   private long movedAt;
   private long takenWeight;
   private long creditedWeight;
@@ -213,6 +214,7 @@ public final class InboundReplication {
     answered = false;
     level = false;
     backlog = 0;
+    treeMillis = 0;
     takenWeight = 0;
     creditedWeight = 0;
   }
@@ -229,9 +231,11 @@ public final class InboundReplication {
 
   void received(Behind message) {
     if (state == State.ACTIVE && message.stream() == stream) {
+      boolean askedForSlot = bulk;
       enter(State.BEHIND);
       backlog = message.backlog();
-      retryAt = self.now() + message.retryMillis();
+      retryAt = self.now() + (askedForSlot ? message.retryMillis() : 0);
+      treeMillis = askedForSlot ? 0 : message.retryMillis();
     }
   }
 
@@ -502,6 +506,11 @@ public final class InboundReplication {
   /** Lets other peers be chosen as the source until that time. */
   public void postpone(long until) {
     retryAt = until;
+  }
+
+  /** The time that the peer would leave the tree for its backlog's next part, or 0. */
+  public long treeMillis() {
+    return treeMillis;
   }
 
   public boolean mayRetry() {

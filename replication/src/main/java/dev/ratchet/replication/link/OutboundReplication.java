@@ -1,5 +1,7 @@
 package dev.ratchet.replication.link;
 
+import dev.ratchet.replication.log.LargeChanges;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
 import dev.ratchet.model.RunId;
@@ -80,6 +82,10 @@ public final class OutboundReplication {
   private @Nullable Pull pull;
   private boolean bulk;
   private boolean reachedTail;
+
+  /** The first change of a backlog that the puller was left to get by the tree. */
+  private @Nullable Position leftToTree;
+
   private long cursor;
   private long sentChanges;
   private long sentWeight;
@@ -282,12 +288,9 @@ public final class OutboundReplication {
     long remaining = log.lastUsn() - cursor;
     sentChanges += lacking.count();
     boolean carries = lacking.count() > 0 || lacking instanceof MountedChanges;
-    if (!bulk
-        && !reachedTail
-        && sentChanges > Math.min(FEW_CHANGES, self.tuning().bulkBacklog())
-        && remaining + lacking.count() > self.tuning().bulkBacklog()) {
+    if (!bulk && !reachedTail && lacking.count() > 0 && beginsBacklog(lacking)) {
       cursor -= lacking.count();
-      turnAway(0);
+      turnAway(request.follow() ? 0 : leaveToTree(lacking));
     } else if (!carries && remaining == 0 && !pressing && mayKeepQuiet(pacing)) {
       nextSendAt = Beat.after(self.now());
     } else if (carries || remaining == 0 || cursor == log.lastUsn()) {
@@ -322,11 +325,57 @@ public final class OutboundReplication {
       if (remaining == 0) {
         reachedTail = true;
         bulk = false;
+        leftToTree = null;
         if (!request.follow()) {
           end();
         }
       }
     }
+  }
+
+  /**
+   * Whether what has just been read and what follows it are too many changes, or too many bytes, to
+   * come from every server that the puller asks. The puller may hold most of a long journal, so
+   * that counts only once it has proved to lack a part.
+   */
+  private boolean beginsBacklog(ChangeBlock read) {
+    int most = self.tuning().bulkBacklog();
+    if (log.lastUsn() - cursor + read.count() > most) {
+      return sentChanges > Math.min(FEW_CHANGES, most)
+          || sentWeight + read.weight() >= MESSAGE_WEIGHT
+          || leftToTree != null;
+    }
+    long mostWeight = peer.isLocal() ? BULK_WINDOW_WEIGHT : WINDOW_WEIGHT;
+    // One large change is no backlog, unless it is the end of one.
+    long room = mostWeight - (leftToTree == null ? 0 : read.weight());
+    return sentWeight == 0
+        ? lacksMoreThan(room)
+        : sentWeight > mostWeight && read.weight() >= MESSAGE_WEIGHT;
+  }
+
+  /** Reads ahead from the cursor, and leaves it where it was. */
+  private boolean lacksMoreThan(long mostWeight) {
+    long start = cursor;
+    long weight = 0;
+    while (cursor < log.lastUsn() && weight <= mostWeight) {
+      weight += readLacking().weight();
+    }
+    cursor = start;
+    return weight > mostWeight;
+  }
+
+  /**
+   * How long the tree may take to bring the next part of a backlog to another site, or 0 if it has
+   * not brought the last. The puller cannot tell, since it knows only the backlog's length.
+   */
+  private long leaveToTree(ChangeBlock next) {
+    if (peer.isLocal() || peer.format() < Format.SEVENTH || !(next instanceof PlainChanges)) {
+      return 0;
+    }
+    boolean delivers = leftToTree == null || heads.of(leftToTree.run()) >= leftToTree.usn();
+    Change first = next.changes().getFirst();
+    leftToTree = new Position(first.origin(), first.originUsn());
+    return delivers ? LargeChanges.headStartMillis(next.weight()) : 0;
   }
 
   /**
@@ -410,7 +459,7 @@ public final class OutboundReplication {
     return note;
   }
 
-  /** Ends the stream, and tells the puller when to ask for a bulk slot. */
+  /** Ends the stream with a {@link Behind}. */
   void turnAway(long retryMillis) {
     if (pull != null) {
       peer.send(
@@ -424,7 +473,7 @@ public final class OutboundReplication {
     bulk = false;
   }
 
-  boolean isBulk() {
+  public boolean isBulk() {
     return bulk;
   }
 

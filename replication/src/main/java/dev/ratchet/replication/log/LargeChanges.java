@@ -34,9 +34,9 @@ public final class LargeChanges {
   private final List<UnderWay> underWay = new ArrayList<>();
   private final Deque<Journaled> fresh = new ArrayDeque<>();
 
-  /** How long the slowest line that is allowed for takes to carry so much. */
-  private static long crossingMillis(long weight) {
-    return weight / SLOWEST_BYTES_A_MILLI;
+  /** How long the slowest line that is allowed for takes to carry so much, up to a limit. */
+  public static long headStartMillis(long weight) {
+    return Math.min(Math.ceilDiv(weight, SLOWEST_BYTES_A_MILLI), LONGEST_HEAD_START_MILLIS);
   }
 
   /** Each is given once, in the journal's order. */
@@ -50,7 +50,7 @@ public final class LargeChanges {
     }
     if (change.weight() >= LARGE_WEIGHT) {
       forget(now);
-      long headStart = Math.min(crossingMillis(change.weight()), LONGEST_HEAD_START_MILLIS);
+      long headStart = headStartMillis(change.weight());
       underWay.add(
           new UnderWay(new Position(change.origin(), change.previousUsn()), now + headStart));
     }

@@ -175,7 +175,7 @@ public final class Log {
   private void add(PackedChanges block) {
     holdOpenChanges();
     ledger.append(block);
-    heldBytes += block.packedBytes();
+    heldBytes += block.weight();
     holdForSeal(block);
     received += block.count();
     for (PackedChanges.Span span : block.spans()) {

@@ -7,7 +7,7 @@ package dev.ratchet.replication.port;
  * @param summaryEveryChanges bounds the replay at a start
  * @param poolSize IDs in a pool; it and {@code poolCount} must be the same on every server
  * @param bulkBacklog changes behind from which a server at its gate fetches layers, and a pull
- *     needs one of the source's bulk slots
+ *     needs one of the source's bulk slots however little they weigh
  * @param healBacklog changes behind from which a serving site fetches layers
  * @param bulkBytesPerSecond a serving source's budget for all bulk pulls together
  * @param probationMillis how long a clone is spared witness and voter duty for older servers

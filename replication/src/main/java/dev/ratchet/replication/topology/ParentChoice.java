@@ -184,6 +184,11 @@ public final class ParentChoice {
   }
 
   private boolean mayHandOver(Peer present, Peer better) {
+    if (!better.isLocal() && (present.inbound().isBulk() || present.outbound().isBulk())) {
+      // A backlog is crossing, though one large change of it may move no head for seconds.
+      handover = null;
+      return false;
+    }
     if (handover == null || !handover.isTo(better)) {
       handover = new Handover(self, ledger.vector(), better);
     }

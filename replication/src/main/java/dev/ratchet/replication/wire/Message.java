@@ -409,7 +409,8 @@ public sealed interface Message {
   /**
    * Ends a stream that needs a bulk slot.
    *
-   * @param retryMillis when a slot may be free, or 0 if none was asked for
+   * @param retryMillis when a slot may be free. If none was asked for, it is the time to leave to
+   *     the tree before asking again, or 0
    */
   record Behind(int stream, long backlog, long seedBytes, long retryMillis) implements Message {}
 

@@ -11,7 +11,11 @@ import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Changes that take seconds to cross a line, or that a disk cannot keep up with. */
 class LargeChangesTest {
@@ -37,6 +41,33 @@ class LargeChangesTest {
 
     assertThat(ReplicasConverge.identical(cluster.living())).isTrue();
     assertThat(receivers).hasSize(1);
+  }
+
+  /** The line carries the backlog in 45 s. With {@code writes}, more changes are made than cross. */
+  @ParameterizedTest
+  @CsvSource({"600, 100000, 0", "8, 8000000, 0", "600, 100000, 100"})
+  void aBacklogOfFewChangesCrossesOnce(int changes, int bytesEach, int writes) {
+    BusyCluster hospital = new BusyCluster(new BusyCluster.Shape(6, 2, 20, writes, 1), 0);
+    Cluster cluster = hospital.cluster;
+    List<Machine> far = hospital.site("site1");
+    cluster.isolate(far);
+    cluster.run(15 * SECOND);
+    for (int i = 0; i < changes; i++) {
+      cluster.send(hospital.oldestIn("site0"), new SimSession(), SimEdit.Kind.MODIFY, bytesEach);
+      cluster.run(bytesEach / 20);
+    }
+    cluster.run(2 * SECOND);
+    int written = hospital.oldestIn("site0").entries().cardinality();
+    assertThat(written).isGreaterThanOrEqualTo(changes);
+    AtomicLong crossed = new AtomicLong();
+    cluster.world.wires.slowWan(750);
+    cluster.world.wires.tap((from, to, _, bytes) ->
+        crossed.addAndGet(!far.contains(from) && far.contains(to) ? bytes : 0));
+    cluster.heal();
+    far.forEach(hospital::spare);
+    BooleanSupplier healed = () -> far.stream().allMatch(it -> it.entries().cardinality() >= written);
+    assertThat(writes > 0 ? hospital.loadUntil(healed, 60 * SECOND) : cluster.runUntil(healed, 60 * SECOND)).isTrue();
+    assertThat((double) crossed.get() / changes / bytesEach).isBetween(1.0, 1.2);
   }
 
   @Test
