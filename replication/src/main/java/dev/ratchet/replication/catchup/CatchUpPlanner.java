@@ -324,7 +324,8 @@ public final class CatchUpPlanner {
     if (site.areComing() || self.isOpen()) {
       return site.areComing();
     }
-    wanWaitEndsAt = wanWaitEndsAt < 0 ? peers.clock().awake() + self.timing().reach() : wanWaitEndsAt;
+    wanWaitEndsAt =
+        wanWaitEndsAt < 0 ? peers.clock().awake() + self.timing().reach() : wanWaitEndsAt;
     return peers.all().stream()
             .anyMatch(peer ->
                 peer.isLocal()

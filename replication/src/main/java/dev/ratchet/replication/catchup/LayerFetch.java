@@ -226,7 +226,8 @@ final class LayerFetch {
       // A mate has asked over another link, and got its offer first.
       end();
     } else {
-      Taken taken = new Taken(peer, offer, gain, peers.clock().awake(), wastesWan(peer, offer, gain.count()));
+      Taken taken =
+          new Taken(peer, offer, gain, peers.clock().awake(), wastesWan(peer, offer, gain.count()));
       stage = new Copying(taken, new FetchPace(self, peers));
       storeTicket = loan.ticket();
       healBeganAt = Math.min(healBeganAt, taken.beganAt);
@@ -541,7 +542,8 @@ final class LayerFetch {
         loan.source() == null
             ? count
             : (long) ((double) count * layers.intake().bytes() / taken.gain.bytes());
-    return new ReplicaStatus.CatchUp(arrived, count - arrived, peers.clock().awake() - taken.beganAt);
+    return new ReplicaStatus.CatchUp(
+        arrived, count - arrived, peers.clock().awake() - taken.beganAt);
   }
 
   /** Why nothing can be fetched, as sentences; or null. */

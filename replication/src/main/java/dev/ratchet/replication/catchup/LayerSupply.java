@@ -160,6 +160,7 @@ final class LayerSupply {
     pace.measure(layers.outflow());
     peers.fitness().setSuppliesSlowly(pace.lags());
     if (!loans.isEmpty()) {
+      peers.fitness().needed();
       loans.keySet().stream().filter(Peer::isClosed).toList().forEach(this::released);
       loans.forEach(this::attend);
     }

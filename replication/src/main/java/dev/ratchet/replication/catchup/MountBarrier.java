@@ -1,8 +1,8 @@
 package dev.ratchet.replication.catchup;
 
-import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.MemberLists;
+import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
 import java.util.HashSet;

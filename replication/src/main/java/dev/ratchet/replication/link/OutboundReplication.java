@@ -1,14 +1,14 @@
 package dev.ratchet.replication.link;
 
-import dev.ratchet.replication.log.LargeChanges;
-import dev.ratchet.model.Format;
 import dev.ratchet.model.Change;
 import dev.ratchet.model.ChangeBlock;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.RunId;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Ledger;
 import dev.ratchet.replication.ledger.Vector;
 import dev.ratchet.replication.log.Beat;
+import dev.ratchet.replication.log.LargeChanges;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.port.Journal;
 import dev.ratchet.replication.record.HighestUsns;

@@ -202,7 +202,8 @@ final class MemberChanges {
         && electors(proposed).stream()
             .filter(address -> !answered.contains(address) && peers.isInReach(address))
             .anyMatch(address ->
-                poll.hasReplied(address) || !peers.clock().reached(polledAt + self.timing().rescue()));
+                poll.hasReplied(address)
+                    || !peers.clock().reached(polledAt + self.timing().rescue()));
   }
 
   private void beginPoll(Stamp stamp, @Nullable Map<String, Poll.Answer> answers) {

@@ -43,7 +43,8 @@ final class ListPoll {
     members.remove(self.address());
     Set<String> hoped = new HashSet<>(members);
     hoped.removeIf(peers::hasFailed);
-    if (!suffice(hoped, members, voters) || peers.clock().reached(beganAt + self.patience().members())) {
+    if (!suffice(hoped, members, voters)
+        || peers.clock().reached(beganAt + self.patience().members())) {
       poll.ask(electorate.members(voters));
     }
     return suffice(poll.ask(members).keySet(), members, voters);

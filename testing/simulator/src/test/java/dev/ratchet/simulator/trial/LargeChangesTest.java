@@ -43,7 +43,9 @@ class LargeChangesTest {
     assertThat(receivers).hasSize(1);
   }
 
-  /** The line carries the backlog in 45 s. With {@code writes}, more changes are made than cross. */
+  /**
+   * The line carries the backlog in 45 s. With {@code writes}, more changes are made than cross.
+   */
   @ParameterizedTest
   @CsvSource({"600, 100000, 0", "8, 8000000, 0", "600, 100000, 100"})
   void aBacklogOfFewChangesCrossesOnce(int changes, int bytesEach, int writes) {
@@ -65,8 +67,13 @@ class LargeChangesTest {
         crossed.addAndGet(!far.contains(from) && far.contains(to) ? bytes : 0));
     cluster.heal();
     far.forEach(hospital::spare);
-    BooleanSupplier healed = () -> far.stream().allMatch(it -> it.entries().cardinality() >= written);
-    assertThat(writes > 0 ? hospital.loadUntil(healed, 60 * SECOND) : cluster.runUntil(healed, 60 * SECOND)).isTrue();
+    BooleanSupplier healed =
+        () -> far.stream().allMatch(it -> it.entries().cardinality() >= written);
+    assertThat(
+            writes > 0
+                ? hospital.loadUntil(healed, 60 * SECOND)
+                : cluster.runUntil(healed, 60 * SECOND))
+        .isTrue();
     assertThat((double) crossed.get() / changes / bytesEach).isBetween(1.0, 1.2);
   }
 

@@ -1,17 +1,17 @@
 package dev.ratchet.simulator.trial;
 
-import dev.ratchet.replication.port.Patience;
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.port.Patience;
 import dev.ratchet.simulator.cluster.Cluster;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.SimEdit;
 import dev.ratchet.simulator.world.SimSession;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server that is paused under load costs only itself, and only for as long as the pause. */

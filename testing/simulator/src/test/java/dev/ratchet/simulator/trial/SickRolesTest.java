@@ -83,8 +83,8 @@ class SickRolesTest {
   }
 
   /**
-   * An open bug: journal/bugs/conditional-writes-wait-for-a-lossy-leaf.md. The wait depends on which
-   * packets are lost, so the search stops at the first seed that doubles it.
+   * An open bug: journal/bugs/conditional-writes-wait-for-a-lossy-leaf.md. The wait depends on
+   * which packets are lost, so the search stops at the first seed that doubles it.
    */
   @Test
   void conditionalWritesStillWaitForALossyLeaf() {
