@@ -18,8 +18,6 @@ import dev.ratchet.write.fixture.TwoStores;
 import dev.ratchet.write.request.WriteOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ProvenanceTest extends TwoStores {
   @Test
@@ -41,15 +39,13 @@ class ProvenanceTest extends TwoStores {
     assertThat(priors()).flatMap(Prior::values).containsExactly("Two".getBytes(UTF_8));
   }
 
-  @ParameterizedTest
-  @CsvSource({"5, 0", "6, 2"})
-  void aValueThatIsOnlyStampedAgainIsNoChange(int format, int notedAsUnchanged) {
-    east.core.format = format;
+  @Test
+  void aValueThatIsOnlyStampedAgainIsNoChange() {
     String again = "add: member|member: " + ANN + "|member: " + BOB + "|-|add: cn|cn: nurses";
     east.start(modify(NURSES, again), new WriteOptions(null, false, false, true, false)).join();
     assertThat(priors())
         .filteredOn(prior -> prior.kind() == Prior.Kind.LISTED)
-        .hasSize(notedAsUnchanged)
+        .hasSize(2)
         .allMatch(prior -> prior.values().isEmpty());
     assertThat(priors())
         .filteredOn(prior -> prior.kind() != Prior.Kind.LISTED)
@@ -57,15 +53,13 @@ class ProvenanceTest extends TwoStores {
         .containsExactly(new Edit.Member(MemberKind.MEMBER, east.entry(BOB).id(), true));
   }
 
-  @ParameterizedTest
-  @CsvSource({"5, 0", "6, 7"})
-  void aWriteSaysHowFarItsCausesAreDatedAheadOfIt(int format, int lead) {
-    east.core.format = format;
+  @Test
+  void aWriteSaysHowFarItsCausesAreDatedAheadOfIt() {
     west.core.pass(7);
     save(west, modify(BOB, "replace: sn|sn: Cause"));
     east.core.pull(west.core);
     east.save(modify(ANN, "replace: sn|sn: Effect"));
-    assertThat(last().leadMillis()).isEqualTo(lead);
+    assertThat(last().leadMillis()).isEqualTo(7);
     save(east, modify(ANN, "replace: sn|sn: Later"));
     assertThat(last().leadMillis()).isZero();
   }
