@@ -38,6 +38,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
@@ -174,10 +175,11 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
   }
 
   private Positions lacking(Positions asked, long waitMillis) {
-    Duration wait = Duration.ofMillis(Math.min(waitMillis, LONGEST_WAIT.toMillis()));
+    long end = System.nanoTime() + Math.clamp(waitMillis, 0, LONGEST_WAIT.toMillis()) * 1_000_000;
+    Supplier<Duration> left = () -> Duration.ofNanos(Math.max(0, end - System.nanoTime()));
     return new Positions(
         asked.tokens().stream()
-            .filter(text -> !server.shows(SessionToken.parse(text), wait))
+            .filter(text -> !server.shows(SessionToken.parse(text), left.get()))
             .toList());
   }
 }

@@ -2,6 +2,7 @@ package dev.ratchet.admin;
 
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.api.ClusterReport;
+import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.Change;
 import dev.ratchet.admin.api.Messages.CommandSignIn;
 import dev.ratchet.admin.api.Messages.Ids;
@@ -14,6 +15,7 @@ import dev.ratchet.admin.api.Messages.Voucher;
 import dev.ratchet.admin.api.RevertRehearsal;
 import dev.ratchet.admin.certificate.Issuer;
 import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.admin.client.Rotation;
 import dev.ratchet.admin.client.Survey;
 import dev.ratchet.admin.console.AdminSessions;
 import dev.ratchet.admin.console.Browser;
@@ -53,9 +55,9 @@ import dev.ratchet.server.Server;
 import dev.ratchet.store.StoreClosedException;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Every path of the admin interface, grouped by who may call it. */
@@ -107,9 +109,9 @@ final class Routes implements HttpPort.Handler {
       case "GET /ready" -> asksForWrites(head) ? Lane.READINESS : Lane.INSTANT;
       case "POST /api/sign-in", "POST /api/command/sign-in" -> Lane.SIGN_IN;
       default ->
-          sessions.knows(head) || new ArchiveHearing(server, replicas).admits(head)
+          new ArchiveHearing(server, replicas).admits(head)
               ? Lane.ADMINISTRATOR
-              : Lane.PUBLIC;
+              : sessions.lane(head);
     };
   }
 
@@ -280,7 +282,7 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/revert-rehearsal" ->
           orders.rehearseRevert(request.body(RevertRehearsal.Plan.class));
       case "POST /api/save-alone" -> orders.saveAlone();
-      case "POST /api/gone" -> orders.declareGone(request.text("address"), request.text("secret"));
+      case "POST /api/gone" -> declareGone(request);
       case "POST /api/open-for-reads" -> {
         Note note = orders.openForReads();
         readiness.openedForReads();
@@ -314,8 +316,7 @@ final class Routes implements HttpPort.Handler {
       case "GET /api/position" ->
           request.text("of").equals("site") ? positions.positionOfSite() : positions.position();
       case "POST /api/lacking" ->
-          positions.lacking(
-              request.body(Positions.class), Duration.ofMillis(request.number("waitMillis")));
+          positions.lacking(request.body(Positions.class), request.number("waitMillis"));
       case "GET /api/slice", "POST /api/rows", "POST /api/hashes", "POST /api/names" ->
           served.readAsItStands(directory ->
               digests.answer(directory, request.head().uri(), request.content()).orElseThrow());
@@ -340,6 +341,22 @@ final class Routes implements HttpPort.Handler {
               request.accepts(ClusterAccess.ZSTD));
       default -> throw new HttpRefusal(404, "there is no " + route);
     };
+  }
+
+  /** A person's word is held against what the servers themselves say. */
+  private Note declareGone(AdminRequest request) throws IOException {
+    String address = request.text("address");
+    int secret = request.text("secret").isEmpty() ? 0 : Integer.parseInt(request.text("secret"));
+    if (request.ticket().isEmpty()) {
+      return orders.declareGone(address, secret);
+    } else if (orders.removed().members().stream().anyMatch(it -> it.address().equals(address))) {
+      return new Note(address + " has been declared gone already.");
+    }
+    List<Member> self = List.of(replicas.self());
+    ClusterReport cluster = Survey.take(client, self);
+    String dead = cluster.deadServer(address).address();
+    return orders.declareGone(
+        dead, Math.min(secret, Rotation.newestHeld(client, self, Set.of(dead))));
   }
 
   /** Returns the sites whose writes the copy may lack. */

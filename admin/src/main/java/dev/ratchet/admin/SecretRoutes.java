@@ -46,14 +46,14 @@ record SecretRoutes(Server server) {
     return rotation(Set.copyOf(request.body(Replacement.class).leftOut()), client, self).run(false);
   }
 
-  /** An operator may shut out only servers that have been removed. */
+  /** An operator may shut out only servers that have been removed, and are not shut out yet. */
   Rotation.Outcome replaceAfterRemoval(
       AdminRequest request, AdminClient client, Member self, Removed removed) throws IOException {
     Set<String> leftOut = Set.copyOf(request.body(Replacement.class).leftOut());
     if (!removed.members().stream().map(Member::address).toList().containsAll(leftOut)) {
       throw new HttpRefusal(409, self.name() + " has not heard of the removal");
     }
-    return rotation(leftOut, client, self).run(true);
+    return rotation(leftOut, client, self).runIfKnownToRemoved();
   }
 
   private Rotation rotation(Set<String> leftOut, AdminClient client, Member self)

@@ -3,6 +3,7 @@ package dev.ratchet.system;
 import static dev.ratchet.system.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.ratchet.admin.api.Invocation;
 import dev.ratchet.admin.api.Messages.CommandSignIn;
@@ -11,6 +12,7 @@ import dev.ratchet.admin.api.Messages.Ticket;
 import dev.ratchet.admin.api.SecretMessages.Replacement;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.admin.client.PersonProof;
+import dev.ratchet.admin.client.Rotation;
 import dev.ratchet.lab.LabServer;
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.security.policy.Role;
@@ -233,6 +235,33 @@ class PersonsTest {
       assertThatIOException()
           .isThrownBy(() -> administrator.bytes(url, "hashes", photo))
           .withMessageContaining("only an administrator");
+    }
+  }
+
+  @Test
+  void anOperatorHasNoSayOverTheSecret() throws IOException {
+    try (Cluster cluster = clusterWithRoles()) {
+      String url = cluster.lab().server("s0").consoleUrl();
+      String s2 = cluster.lab().server("s2").peerAddress();
+      AdminClient operator = signedIn(cluster, "operator");
+      Replacement nobody = new Replacement(List.of());
+      for (String address : List.of(s2, "127.0.0.1:1")) {
+        assertThatIOException()
+            .isThrownBy(() -> operator.bytes(url, "gone?address=" + address, ""))
+            .withMessageMatching(".*(is still running|has no server).*");
+      }
+      assertThat(
+              operator.post(url, "secret/after-removal", nobody, Rotation.Outcome.class).number())
+          .isOne();
+
+      cluster.lab("stop", "s2").ok();
+      eventually(() ->
+          assertThatNoException()
+              .isThrownBy(() -> operator.bytes(url, "gone?secret=2147483647&address=" + s2, "")));
+      for (int i = 0; i < 2; i++) {
+        assertThat(as(cluster, "operator", "s0", "remove", "s2").ok()).contains("only secret 2.");
+        operator.bytes(url, "gone?address=" + s2, "");
+      }
     }
   }
 

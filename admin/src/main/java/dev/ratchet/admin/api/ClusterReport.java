@@ -40,6 +40,20 @@ public record ClusterReport(
                 "the cluster has no server '" + nameOrAddress + "'; see 'ratchet status'"));
   }
 
+  /** Throws unless it is listed, and nothing shows that it runs. */
+  public Member deadServer(String nameOrAddress) {
+    ServerReport report = server(nameOrAddress);
+    if (report.answered()
+        || report.hasOtherSecret()
+        || report.turnedAway()
+        || report.linkedFrom(servers)) {
+      throw new IllegalArgumentException(
+          report.server().name()
+              + " is still running, or its peers still have links to it; stop it first");
+    }
+    return report.server();
+  }
+
   public boolean isReadOnly(String nameOrAddress) {
     return !readOnlyAmong(List.of(nameOrAddress)).isEmpty();
   }

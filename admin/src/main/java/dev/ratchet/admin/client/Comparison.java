@@ -115,14 +115,9 @@ public final class Comparison {
   public long compare(long from, int limit) throws IOException {
     Member reference = servers.getFirst();
     // All scan at once. Only a server whose limit fell at another ID has to scan again.
-    List<Slice> tries = scansAt(from, limit).take();
-    Slice first = tries.getFirst();
+    List<Slice> slices = endingAlike(from, scansAt(from, limit).take());
+    Slice first = slices.getFirst();
     long to = first.to();
-    List<Slice> slices =
-        AllAtOnce.map(
-            IntStream.range(0, servers.size()).boxed().toList(),
-            i -> tries.get(i).to() == to ? tries.get(i) : slice(servers.get(i), from, to, -1));
-
     List<BitSet> differing = slices.stream().map(first::differingBuckets).toList();
     BitSet anywhere = new BitSet();
     differing.forEach(anywhere::or);
@@ -141,6 +136,27 @@ public final class Comparison {
     }
     entries += first.entries();
     return to;
+  }
+
+  /** They end with the first server's, unless another has too many entries in that range. */
+  private List<Slice> endingAlike(long from, List<Slice> tries) throws IOException {
+    List<Slice> slices = tries;
+    long to = tries.getFirst().to();
+    while (true) {
+      List<Slice> last = slices;
+      long wanted = to;
+      slices =
+          AllAtOnce.map(
+              IntStream.range(0, servers.size()).boxed().toList(),
+              i ->
+                  last.get(i).to() == wanted
+                      ? last.get(i)
+                      : slice(servers.get(i), from, wanted, -1));
+      to = slices.stream().mapToLong(Slice::to).min().orElseThrow();
+      if (to == wanted) {
+        return slices;
+      }
+    }
   }
 
   private SliceScans<Member> scansAt(long from, int limit) {

@@ -2,6 +2,7 @@ package dev.ratchet.admin.client;
 
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.SecretMessages.HeldSecrets;
+import dev.ratchet.admin.api.SecretMessages.Holders;
 import dev.ratchet.admin.api.SecretMessages.NewSecrets;
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.peer.trust.SecretLabel;
@@ -73,6 +74,17 @@ public final class Rotation {
     Muster last = muster(forRemoval);
     advance(keyring.step(), decider, last);
     return new Outcome(keyring.inUse().label().number(), last.away());
+  }
+
+  /** It changes nothing unless a server that answers accepts a secret that a removed one knows. */
+  public Outcome runIfKnownToRemoved() throws IOException {
+    Muster muster = muster(true);
+    List<Holders> holders =
+        AllAtOnce.map(
+            muster.present(), each -> client.ask(each.adminUrl(), "secret/holders", Holders.class));
+    return holders.stream().allMatch(its -> its.removed().isEmpty())
+        ? new Outcome(keyring.inUse().label().number(), List.of())
+        : run(true);
   }
 
   /** The number of the newest secret in the credentials, or on any server that answers. */

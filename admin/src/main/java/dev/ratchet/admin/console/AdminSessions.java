@@ -11,6 +11,7 @@ import dev.ratchet.admin.desk.DeskView;
 import dev.ratchet.admin.desk.GroupView;
 import dev.ratchet.admin.desk.PlainRefusal;
 import dev.ratchet.admin.http.AdminRequest;
+import dev.ratchet.admin.http.HttpPort.Lane;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.directory.Directory;
@@ -190,8 +191,16 @@ public final class AdminSessions {
   }
 
   /** A quick look that reads no entry, so the session may yet turn out to have ended. */
-  public boolean knows(AdminRequest request) {
-    return open.get(request.bearerToken()).isPresent() || isCommand(request);
+  public Lane lane(AdminRequest request) {
+    if (!request.ticket().isEmpty()) {
+      return tickets.lane(request).orElse(Lane.PUBLIC);
+    }
+    return switch (open.get(request.bearerToken()).orElse(null)) {
+      case null -> holdsSecret(request) ? Lane.ADMINISTRATOR : Lane.PUBLIC;
+      case Proof.Own own when !administers(own) -> Lane.of(own.caller().dn());
+      case Proof.OverGroups own -> Lane.of(own.caller().dn());
+      default -> Lane.ADMINISTRATOR;
+    };
   }
 
   /** A person's command has been held against her roles before it comes to any route. */

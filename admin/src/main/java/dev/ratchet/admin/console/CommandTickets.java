@@ -7,6 +7,7 @@ import dev.ratchet.admin.api.Messages.SignIn;
 import dev.ratchet.admin.api.Messages.Ticket;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.admin.http.AdminRequest;
+import dev.ratchet.admin.http.HttpPort.Lane;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.directory.Directory;
@@ -42,7 +43,7 @@ public record CommandTickets(
   /** Well within a command's patience, so that this server is not taken for dead. */
   private static final Duration CATCH_UP = Duration.ofSeconds(1);
 
-  private record Opened(long endMillis, Caller caller) {}
+  private record Opened(long endMillis, Caller caller, boolean ofAdministrator) {}
 
   public Ticket signIn(CommandSignIn given, String client) {
     return isCurrent()
@@ -70,13 +71,15 @@ public record CommandTickets(
               : "change your password first");
     }
     List<Role> needed = CommandRights.ofCommand(given.command().name());
-    if (Collections.disjoint(needed, rolesOf(caller, security))) {
+    List<Role> roles = rolesOf(caller, security);
+    if (Collections.disjoint(needed, roles)) {
       String refusal = "it needs one of the roles " + needed;
       audit.command(client, caller.dn(), ResultCode.INSUFFICIENT_ACCESS_RIGHTS, words, refusal);
       return new Ticket("", caller.dn() + " may not run this command: " + refusal);
     }
     ByteWriter note = new ByteWriter().varLong(security.timeMillis() + LIFE.toMillis());
     caller.write(note);
+    note.flag(roles.contains(Role.ADMINISTRATOR));
     byte[] sealed = sealOf(server.secret().current().inUse()).close(note);
     return new Ticket(Base64.getEncoder().encodeToString(sealed), "");
   }
@@ -84,6 +87,12 @@ public record CommandTickets(
   /** Whether it has a ticket of this cluster, which may yet turn out to give no right. */
   public boolean isShownBy(AdminRequest request) {
     return !request.ticket().isEmpty() && open(request.ticket()).isPresent();
+  }
+
+  /** It goes by the roles of the sign-in, since the port's thread reads no entry. */
+  Optional<Lane> lane(AdminRequest request) {
+    return open(request.ticket())
+        .map(opened -> opened.ofAdministrator ? Lane.ADMINISTRATOR : Lane.of(opened.caller.dn()));
   }
 
   public Person judge(AdminRequest request) {
@@ -154,7 +163,8 @@ public record CommandTickets(
     return server.secret().current().secrets().stream()
         .flatMap(secret -> sealOf(secret).open(sealed).stream())
         .findFirst()
-        .map(note -> new Opened(note.varLong(), Caller.read(note)));
+        // A server of 0.8.0 writes no flag.
+        .map(note -> new Opened(note.varLong(), Caller.read(note), !note.hasMore() || note.flag()));
   }
 
   private static Seal sealOf(ClusterSecret secret) {

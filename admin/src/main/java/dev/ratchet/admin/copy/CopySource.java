@@ -69,7 +69,7 @@ public record CopySource(Replicas replicas, AdminClient client) {
     Positions left = new Positions(positions);
     for (boolean advancing = true; advancing && !left.tokens().isEmpty(); ) {
       ReplicaStatus before = replicas.status();
-      left = new ReplicaPositions(replicas).lacking(left, PATIENCE);
+      left = new ReplicaPositions(replicas).lacking(left, PATIENCE.toMillis());
       ReplicaStatus after = replicas.status();
       advancing =
           Replicas.lag(after) > 0

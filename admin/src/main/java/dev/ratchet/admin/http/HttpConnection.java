@@ -81,7 +81,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   boolean servesAdministrator() {
-    return lane == Lane.ADMINISTRATOR;
+    return isIn(Lane.ADMINISTRATOR);
+  }
+
+  boolean isIn(Lane other) {
+    return lane.equals(other);
   }
 
   /** Closes at once, without waiting to say goodbye over TLS. */
@@ -126,7 +130,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         } else {
           answer(request.withContent(body.toByteArray()));
         }
-      } else if (claim == null && servesAdministrator() && 2 * bodyBytes > MAX_SMALL_BODY_BYTES) {
+      } else if (claim == null && refusal == null && 2 * bodyBytes > MAX_SMALL_BODY_BYTES) {
         // What the port has read already still fits.
         claimRoom(request);
       }
@@ -187,7 +191,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     clientLeft = true;
     cancelDeadline();
     if (judging != null) {
-      var _ = port.withdraw(Lane.ADMINISTRATOR, judging);
+      var _ = port.withdraw(lane, judging);
     }
     // A handler that has begun keeps its request, and ends the claim itself.
     if ((answering == null || port.withdraw(lane, answering)) && claim != null) {
@@ -213,8 +217,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 new AtomicBoolean(),
                 OptionalLong.of(System.nanoTime())));
     head = request;
-    lane = port.begin(this, request);
-    bodyLimit = servesAdministrator() ? MAX_SMALL_BODY_BYTES : MAX_STRANGER_BODY_BYTES;
+    Lane chosen = port.begin(this, request);
+    bodyLimit = port.hasRoomIn(chosen) ? MAX_SMALL_BODY_BYTES : MAX_STRANGER_BODY_BYTES;
+    lane = chosen;
     if (HttpUtil.is100ContinueExpected(begun)) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -227,7 +232,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void answer(AdminRequest request) {
-    if (servesAdministrator()) {
+    if (lane.signedIn()) {
       cancelDeadline(); // A backup may take hours.
     } else {
       restartDeadline();

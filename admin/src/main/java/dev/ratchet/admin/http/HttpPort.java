@@ -21,12 +21,12 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -50,19 +50,20 @@ public final class HttpPort implements AutoCloseable {
   private static final long MAX_UNSENT_BYTES = 256 << 10;
 
   /** Who serves a request. Each lane has its own threads, so a flood in one delays no other. */
-  public enum Lane {
+  public record Lane(String name, int threads, boolean signedIn) {
     /** Answered on the port's own thread, so it must not wait for anything. */
-    INSTANT(0),
-    READINESS(2),
-    PUBLIC(2),
-    SIGN_IN(16),
+    public static final Lane INSTANT = new Lane("instant", 0, false);
+
+    public static final Lane READINESS = new Lane("readiness", 2, false);
+    public static final Lane PUBLIC = new Lane("public", 2, false);
+    public static final Lane SIGN_IN = new Lane("sign-in", 16, false);
+
     /** Only these requests may be large, and their connections are never closed to make room. */
-    ADMINISTRATOR(64);
+    public static final Lane ADMINISTRATOR = new Lane("administrator", 64, true);
 
-    private final int threads;
-
-    Lane(int threads) {
-      this.threads = threads;
+    /** Each account with a lesser role has its own, so it can hold up nobody else. */
+    public static Lane of(String account) {
+      return new Lane("account " + account, 8, true);
     }
   }
 
@@ -83,7 +84,7 @@ public final class HttpPort implements AutoCloseable {
   private final EventLoopGroup loop =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("admin-port", true), EpollIoHandler.newFactory());
-  private final Map<Lane, ThreadPoolExecutor> workers = new EnumMap<>(Lane.class);
+  private final Map<Lane, ThreadPoolExecutor> workers = new ConcurrentHashMap<>();
 
   /** The one whose last request began longest ago comes first. Only the port's thread uses it. */
   private final SequencedSet<HttpConnection> connections = new LinkedHashSet<>();
@@ -139,24 +140,27 @@ public final class HttpPort implements AutoCloseable {
     return handler;
   }
 
-  /** Administrators' requests beyond the number of their threads get no privileges. */
   Lane begin(HttpConnection connection, AdminRequest head) {
     if (connections.remove(connection)) {
       connections.add(connection);
     }
     Lane lane = handler.lane(head);
-    boolean full =
-        lane == Lane.ADMINISTRATOR
-            && connections.stream().filter(HttpConnection::servesAdministrator).count()
-                >= lane.threads;
-    return full ? Lane.PUBLIC : lane;
+    return lane.equals(Lane.ADMINISTRATOR) && !hasRoomIn(lane) ? Lane.PUBLIC : lane;
+  }
+
+  /** Whether one more request in this lane may have more than a stranger's body. */
+  boolean hasRoomIn(Lane lane) {
+    return lane.signedIn
+        && connections.stream().filter(each -> each.isIn(lane)).count()
+            < Lane.ADMINISTRATOR.threads;
   }
 
   /** A connection has one answer at a time and withdraws it on closing, which bounds the queues. */
   void execute(Lane lane, Runnable task) {
-    if (lane == Lane.INSTANT) {
+    if (lane.equals(Lane.INSTANT)) {
       loop.execute(task); // After the present read, so that requests sent ahead count as such.
     } else {
+      workers.values().removeIf(pool -> pool.getPoolSize() == 0 && pool.getQueue().isEmpty());
       workers.computeIfAbsent(lane, HttpPort::newWorkers).execute(task);
     }
   }

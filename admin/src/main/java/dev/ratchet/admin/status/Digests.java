@@ -41,8 +41,13 @@ public final class Digests {
 
   private static final long NO_LIMIT = -1;
 
+  /** No slice has more entries, whatever is asked. That bounds a request's memory. */
+  private static final int MOST_ENTRIES = 1 << 18;
+
   /** Gives what counts of a stored record. */
   private final Function<Schema, UnaryOperator<byte[]>> view;
+
+  private final int mostEntries;
 
   private final SequencedMap<Start, Hashes> kept = new LinkedHashMap<>();
 
@@ -51,17 +56,19 @@ public final class Digests {
   /** Pairs of ID and hash, for all entries from some ID up to {@code to}. */
   private record Hashes(long to, long[] pairs) {}
 
-  private Digests(Function<Schema, UnaryOperator<byte[]>> view) {
+  Digests(Function<Schema, UnaryOperator<byte[]>> view, int mostEntries) {
+    this.mostEntries = mostEntries;
     this.view = view;
   }
 
   public static Digests ofWholeEntries() {
-    return new Digests(_ -> UnaryOperator.identity());
+    return new Digests(_ -> UnaryOperator.identity(), MOST_ENTRIES);
   }
 
   /** For either side of a comparison between a read-only server and its source. */
   public static Digests withoutSecrets() {
-    return new Digests(schema -> record -> Redaction.withoutMarks(schema).ofRecord(record));
+    return new Digests(
+        schema -> record -> Redaction.withoutMarks(schema).ofRecord(record), MOST_ENTRIES);
   }
 
   /** Empty if the request is no part of a comparison. */
@@ -87,7 +94,7 @@ public final class Digests {
     Hashes hashes =
         limit == NO_LIMIT
             ? upTo(directory, start, to, hurry)
-            : keep(start, scan(directory, start, to, limit, hurry));
+            : keep(start, scan(directory, start, to, Math.clamp(limit, 1, mostEntries), hurry));
     long last = Math.min(to, hashes.to());
     long[] buckets = new long[Slice.BUCKETS];
     long[] pairs = hashes.pairs();
@@ -101,7 +108,11 @@ public final class Digests {
   /** Pairs of ID and hash. */
   private LongStream rows(Directory directory, RowsRequest request, KeySample keys) {
     BitSet buckets = BitSet.valueOf(request.bucketBits());
-    long[] pairs = upTo(directory, new Start(request.from(), keys), request.to(), false).pairs();
+    Hashes hashes = upTo(directory, new Start(request.from(), keys), request.to(), false);
+    if (hashes.to() < request.to()) {
+      throw new IllegalArgumentException("that range has over " + mostEntries + " entries");
+    }
+    long[] pairs = hashes.pairs();
     LongStream.Builder rows = LongStream.builder();
     for (int at = 0; at < pairs.length && pairs[at] <= request.to(); at += 2) {
       if (buckets.get(Slice.bucket(pairs[at]))) {
@@ -111,15 +122,16 @@ public final class Digests {
     return rows.build();
   }
 
-  /** What is kept of a slice, with whatever that lacks up to {@code to}. */
+  /** What is kept of a slice, with whatever that lacks up to {@code to} and has room for. */
   private Hashes upTo(Directory directory, Start start, long to, boolean hurry) {
     Hashes known = recall(start);
-    if (known.to() >= to) {
+    int room = mostEntries - known.pairs().length / 2;
+    if (known.to() >= to || room == 0) {
       return known;
     }
-    Hashes rest = scan(directory, new Start(known.to() + 1, start.keys()), to, NO_LIMIT, hurry);
+    Hashes rest = scan(directory, new Start(known.to() + 1, start.keys()), to, room, hurry);
     LongStream both = LongStream.concat(LongStream.of(known.pairs()), LongStream.of(rest.pairs()));
-    return keep(start, new Hashes(to, both.toArray()));
+    return keep(start, new Hashes(rest.to(), both.toArray()));
   }
 
   private synchronized Hashes recall(Start start) {
@@ -171,7 +183,7 @@ public final class Digests {
   }
 
   private long hash(Directory directory, long id, KeySample keys) {
-    long[] pair = scan(directory, new Start(id, keys), id, NO_LIMIT, false).pairs();
+    long[] pair = scan(directory, new Start(id, keys), id, 1, false).pairs();
     return pair.length == 0 ? Comparison.ABSENT : pair[1];
   }
 

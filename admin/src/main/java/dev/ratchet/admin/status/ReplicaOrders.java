@@ -27,12 +27,9 @@ import java.util.function.Consumer;
 
 /** What operators tell this server's replica to do. */
 public record ReplicaOrders(Server server, Replicas replicas) {
-  /** {@code secret} is the newest that the caller has seen on any server, or empty. */
-  public Note declareGone(String address, String secret) {
-    int known =
-        Math.max(
-            secret.isEmpty() ? 0 : Integer.parseInt(secret),
-            server.secret().current().newest().label().number());
+  /** {@code secret} is the newest that the caller has seen on any server, or 0. */
+  public Note declareGone(String address, int secret) {
+    int known = Math.max(secret, server.secret().current().newest().label().number());
     return replicas.ask(replica -> {
       replica.operator().declareGone(address);
       server.secretHolders(replica).noteKnown(address, known, replica.operator()::mark);

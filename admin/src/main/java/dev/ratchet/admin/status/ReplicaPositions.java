@@ -50,8 +50,8 @@ public record ReplicaPositions(Replicas replicas) {
   }
 
   /** Those of the positions that this server still does not show after a wait. */
-  public Positions lacking(Positions positions, Duration wait) {
-    long deadline = System.nanoTime() + Math.min(wait.toNanos(), MAX_WAIT.toNanos());
+  public Positions lacking(Positions positions, long waitMillis) {
+    long deadline = System.nanoTime() + Math.clamp(waitMillis, 0, MAX_WAIT.toMillis()) * 1_000_000;
     Replica replica = replicas.ask(Function.identity());
     List<String> left = new ArrayList<>(positions.tokens());
     while (true) {

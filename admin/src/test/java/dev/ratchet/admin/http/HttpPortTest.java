@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.http.HttpPort.Lane;
 import dev.ratchet.write.Pauses;
 import java.io.IOException;
@@ -59,6 +60,9 @@ final class HttpPortTest implements HttpPort.Handler {
 
   @Override
   public Lane lane(AdminRequest head) {
+    if (!head.ticket().isEmpty()) {
+      return Lane.of(head.ticket());
+    }
     return head.path().equals("/ready")
         ? Lane.READINESS
         : head.bearerToken().isEmpty() ? Lane.PUBLIC : Lane.ADMINISTRATOR;
@@ -126,6 +130,18 @@ final class HttpPortTest implements HttpPort.Handler {
     }
     assertThat(ask("GET /ready HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 200");
     assertThat(ask("GET / HTTP/1.0\r\nAuthorization: Bearer x\r\n\r\n")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void anAccountsLongWaitsDelayNobodyElse() throws IOException {
+    String ticket = "Authorization: " + ClusterAccess.TICKET;
+    for (int i = 0; i < 200; i++) {
+      send("GET /wait HTTP/1.1\r\n" + ticket + "monitor\r\n\r\n");
+    }
+    awaitHandled(Lane.of("monitor").threads());
+    for (String header : List.of(ticket + "operator", "Authorization: Bearer x", "Accept: */*")) {
+      assertThat(ask("GET / HTTP/1.0\r\n" + header + "\r\n\r\n")).startsWith("HTTP/1.1 200");
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.ratchet.admin.status;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.ratchet.admin.api.Messages.Ids;
 import dev.ratchet.admin.api.Messages.RowsRequest;
@@ -14,6 +15,7 @@ import java.nio.LongBuffer;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +66,15 @@ class DigestsTest {
       byte[] hash = digests.answer(server.directory, uri, body).orElseThrow();
       assertThat(ByteBuffer.wrap(hash).getLong()).isEqualTo(row.get(1));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-2, -1, 0, 1000})
+  void noRequestHoldsMoreThanOneSlice(int limit) {
+    Digests small = new Digests(_ -> UnaryOperator.identity(), 3);
+    assertThat(slice(small, END, limit).entries()).isBetween(1L, 3L);
+    assertThat(slice(small, END, -1).encode()).isEqualTo(slice(digests, END, 3).encode());
+    assertThatIllegalArgumentException().isThrownBy(() -> rows(small, END));
   }
 
   private Slice slice(Digests asked, long to, int limit) {

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -35,24 +34,13 @@ public final class RemoveCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterReport cluster = via.target.connect().survey();
-    List<ServerReport> dead = stillToRemove(cluster).stream().map(cluster::server).toList();
-    for (ServerReport report : dead) {
-      if (report.answered()
-          || report.hasOtherSecret()
-          || report.turnedAway()
-          || report.linkedFrom(cluster.servers())) {
-        throw new IOException(
-            report.server().name()
-                + " is still running, or its peers still have links to it; stop it first");
-      }
-    }
-    Set<String> addresses =
-        dead.stream().map(report -> report.server().address()).collect(Collectors.toSet());
+    List<String> dead =
+        stillToRemove(cluster).stream().map(name -> cluster.deadServer(name).address()).toList();
+    Set<String> addresses = Set.copyOf(dead);
     int known = SecretCommand.newestKnownTo(via.target, addresses);
     OneServer.Session session = via.connect();
-    for (ServerReport report : dead) {
-      session.command(
-          "gone?secret=" + known + "&address=" + AdminClient.encode(report.server().address()));
+    for (String address : dead) {
+      session.command("gone?secret=" + known + "&address=" + AdminClient.encode(address));
     }
     SecretCommand.replaceAfterRemoving(via.target, addresses);
     return 0;
