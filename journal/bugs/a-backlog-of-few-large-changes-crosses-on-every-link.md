@@ -11,12 +11,15 @@
 - The source reads ahead before it sends. More than one window (512 KB) for another site, or 2 MB for a mate, is a backlog. One large change by itself is not.
 - With each refusal the source says whether the first change that it withheld last time has arrived since, and how long the next may take at 1 Mbit/s. It uses a field of `Behind` that was 0 there, and only on links of format 7.
 - A WAN link does not move to another far server while a backlog crosses it.
+- A serving server tells its mates from which site it replays a backlog, with the new message `Replaying` of format 7, and they leave it to that server. Without this, real servers still carried 95 and 108 MB for 60: a detour had begun the pull, and the tree's link began it again 6 s later.
 
 | Simulated backlog | Copies before | Now |
 |---|---|---|
 | 600 of 100 KB | 2.0 | Under 1.2 |
 | The same under 100 small writes a second | 2.0 | Under 1.2 |
 | 8 of 8 MB | 4.8 | Under 1.2 |
+
+Real servers carried 61 MB for 60, and showed it after 25 s.
 
 **What failed.** We first counted a single large change as a backlog. A conditional write then waited for a photo that its wave could neither pull nor pass over. We also bounded the unapplied tail in bytes, and took that out again: the write checks already drop their tail at 32 MB, and the bound kept a slow server from taking part in polls.
 

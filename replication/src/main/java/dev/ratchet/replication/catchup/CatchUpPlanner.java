@@ -16,6 +16,7 @@ import dev.ratchet.replication.wire.Message.LayerMessage;
 import dev.ratchet.replication.wire.Message.LayerRelease;
 import dev.ratchet.replication.wire.Message.LayerReply;
 import dev.ratchet.replication.wire.Message.LayersBusy;
+import dev.ratchet.replication.wire.Message.Replaying;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -36,6 +37,7 @@ public final class CatchUpPlanner {
   private final Log log;
   private final Applier applier;
   private final OffTreePulls offTreePulls;
+  private final WanReplays replays;
   private final CatchUpMeter meter;
   private final SiteFetches site;
   private final LayerFetch fetch;
@@ -55,6 +57,7 @@ public final class CatchUpPlanner {
     this.self = self;
     this.peers = peers;
     offTreePulls = new OffTreePulls(self, peers.clock(), log.ledger().roster());
+    replays = new WanReplays(self, peers);
     meter = new CatchUpMeter(self, applier);
     site = new SiteFetches(peers, log.ledger().vector());
     supply = new LayerSupply(self, log, applier, peers, layers);
@@ -74,6 +77,7 @@ public final class CatchUpPlanner {
       case LayerReply reply -> fetch.received(peer, reply);
       case LayersBusy busy -> fetch.received(peer, busy);
       case Fetching news -> site.received(peer, news);
+      case Replaying news -> replays.received(peer, news);
     }
   }
 
@@ -105,6 +109,7 @@ public final class CatchUpPlanner {
   public void send() {
     supply.send();
     site.tell(fetch.news());
+    replays.tell(current);
     if (supply.isIdle() && !seed.isUnderWay() && !isAnyAhead() && !site.areComing()) {
       fetch.tidy();
     }
@@ -260,8 +265,12 @@ public final class CatchUpPlanner {
   private boolean isOnOffer(Peer peer) {
     return peer.isInReach()
         && peer.inbound().mayRetry()
-        && !offTreePulls.holdsBack(peer)
+        && !isLeftToOthers(peer)
         && !sources.rests(peer);
+  }
+
+  private boolean isLeftToOthers(Peer peer) {
+    return offTreePulls.holdsBack(peer) || replays.holdsBack(peer);
   }
 
   /** A replay that waits for this server's own disk would gain nothing elsewhere. */
@@ -274,6 +283,7 @@ public final class CatchUpPlanner {
       announce(current);
       if (current.isInReach()
           && current.inbound().isBulk()
+          && !replays.givesWay(current)
           && !triesLayersAgain(current)
           && !(holdsUpReplay(current) && leaves(current))) {
         return true;
@@ -350,7 +360,7 @@ public final class CatchUpPlanner {
       InboundReplication inbound = peer.inbound();
       if (peer.isInReach()
           && (inbound.isUnanswered()
-              || offTreePulls.holdsBack(peer)
+              || isLeftToOthers(peer)
               || (sources.rests(peer) && !suitsLayers(trimmed))
               || (inbound.state() == InboundReplication.State.ACTIVE && inbound.backlog() > 0))) {
         return true;

@@ -10,6 +10,7 @@ import dev.ratchet.replication.wire.Message.LayerMessage;
 import dev.ratchet.replication.wire.Message.LayerRelease;
 import dev.ratchet.replication.wire.Message.LayerReply;
 import dev.ratchet.replication.wire.Message.LayersBusy;
+import dev.ratchet.replication.wire.Message.Replaying;
 
 /** The bytes of the messages about layers. */
 final class LayerCodec {
@@ -27,6 +28,7 @@ final class LayerCodec {
       }
       case LayersBusy m -> out.unsignedByte(68).varLong(m.question()).text(m.borrower());
       case LayerRelease _ -> out.unsignedByte(69);
+      case Replaying m -> out.unsignedByte(71).text(m.site());
       case Fetching m -> {
         out.unsignedByte(70).flag(m.end() != null);
         if (m.end() instanceof Position end) {
@@ -44,6 +46,7 @@ final class LayerCodec {
       case 68 -> new LayersBusy(in.varLong(), in.text());
       case 69 -> new LayerRelease();
       case 70 -> new Fetching(in.flag() ? Position.read(in) : null, in.flag(), in.text());
+      case 71 -> new Replaying(in.text());
       default -> throw new IllegalArgumentException("no layer message has the kind " + kind);
     };
   }

@@ -323,6 +323,9 @@ public sealed interface Message {
 
   record LayerRelease() implements LayerMessage {}
 
+  /** Tells a site from which other one the sender pulls a backlog, or with an empty name none. */
+  record Replaying(String site) implements LayerMessage {}
+
   /**
    * Tells a site which layers the sender is fetching, and can pass on.
    *

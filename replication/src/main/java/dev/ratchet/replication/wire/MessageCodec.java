@@ -246,7 +246,7 @@ public final class MessageCodec {
       case 5 ->
           new Pull(
               in.varInt(), in.varLong(), in.flag(), in.flag(), positions(in), in.list(RunId::read));
-      case 66, 67, 68, 69, 70 -> LayerCodec.read(kind, in);
+      case 66, 67, 68, 69, 70, 71 -> LayerCodec.read(kind, in);
       case 6 -> new Stop(in.varInt());
       case 61 -> new WantBlocks(in.varInt());
       case 7, 50, 60 ->

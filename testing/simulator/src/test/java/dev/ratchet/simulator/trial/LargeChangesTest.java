@@ -45,10 +45,12 @@ class LargeChangesTest {
 
   /**
    * The line carries the backlog in 45 s. With {@code writes}, more changes are made than cross.
+   * With {@code detourSeconds}, the youngest servers of the sites reach each other that much
+   * sooner.
    */
   @ParameterizedTest
-  @CsvSource({"600, 100000, 0", "8, 8000000, 0", "600, 100000, 100"})
-  void aBacklogOfFewChangesCrossesOnce(int changes, int bytesEach, int writes) {
+  @CsvSource({"600, 100000, 0, 0", "8, 8000000, 0, 0", "600, 100000, 100, 0", "600, 100000, 0, 10"})
+  void aBacklogOfFewChangesCrossesOnce(int changes, int bytesEach, int writes, int detourSeconds) {
     BusyCluster hospital = new BusyCluster(new BusyCluster.Shape(6, 2, 20, writes, 1), 0);
     Cluster cluster = hospital.cluster;
     List<Machine> far = hospital.site("site1");
@@ -65,6 +67,19 @@ class LargeChangesTest {
     cluster.world.wires.slowWan(750);
     cluster.world.wires.tap((from, to, _, bytes) ->
         crossed.addAndGet(!far.contains(from) && far.contains(to) ? bytes : 0));
+    Machine near =
+        hospital.byAge().reversed().stream()
+            .filter(it -> !far.contains(it))
+            .findFirst()
+            .orElseThrow();
+    Machine beyond =
+        hospital.byAge().reversed().stream().filter(far::contains).findFirst().orElseThrow();
+    if (detourSeconds > 0) {
+      cluster.world.wires.restore(near, beyond);
+      cluster.world.wires.restore(beyond, near);
+      cluster.run(detourSeconds * SECOND);
+      assertThat(crossed.get()).isGreaterThan(MEGABYTE);
+    }
     cluster.heal();
     far.forEach(hospital::spare);
     BooleanSupplier healed =
