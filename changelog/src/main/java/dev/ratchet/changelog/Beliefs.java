@@ -32,7 +32,7 @@ final class Beliefs {
   Belief of(long id, Attr attr) {
     return byEntry
         .computeIfAbsent(id, _ -> new LinkedHashMap<>())
-        .computeIfAbsent(attr, _ -> new Belief(attr, added.contains(id)));
+        .computeIfAbsent(attr.asSent(), sent -> new Belief(sent, added.contains(id)));
   }
 
   void add(long id, List<LogEdit> edits) {
@@ -56,6 +56,7 @@ final class Beliefs {
       Values.attributesOf(entry).forEach(attr -> of(id, attr));
     }
     Map<Attr, Belief> beliefs = Objects.requireNonNull(byEntry.get(id));
+    Views.restingOn(entry, beliefs.keySet()).forEach(view -> of(id, view).doubt());
     // A change of a membership can end or hide its end.
     if (entry.state().attribute(Types.MEMBER_END.name()) != null
         && beliefs.keySet().stream().anyMatch(attr -> attr.type().holdsNames())) {

@@ -2,6 +2,7 @@ package dev.ratchet.changelog;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.NamedValues;
 import dev.ratchet.directory.recycle.PastEntries;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.EventText;
@@ -9,10 +10,12 @@ import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
+import dev.ratchet.schema.View;
 import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.MemberKind;
@@ -51,6 +54,7 @@ final class Cutter {
   private final long nowMillis;
   private final Places places;
   private final Values values;
+  private final Views views;
   private final Beliefs beliefs;
   private final Set<Long> displaced;
   private final RightsChanges rights;
@@ -81,6 +85,7 @@ final class Cutter {
     after = before.plus(new Frontier(backlog.heads(), Map.of(), Set.of()));
     places = new Places(directory, history, before, after);
     values = new Values(directory, places, new EventText(directory));
+    views = new Views(directory, places);
     beliefs = new Beliefs(directory.schema());
     displaced = places.displaced();
     rights = new RightsChanges(configuration, places, values);
@@ -182,26 +187,40 @@ final class Cutter {
       carry(id, event.stamp().timeMillis());
     }
     List<LogEdit> own = new ArrayList<>();
+    List<LogEdit> all = new ArrayList<>();
     for (ValueChange change : event.values()) {
-      AttributeType type = directory.schema().attr(change.attribute()).type();
-      if (LogEdit.covers(type)) {
+      Attr attr = directory.schema().attr(change.attribute());
+      AttributeType type = attr.type();
+      if (attr.view() != null) {
+        own.add(LogEdit.none(change.attribute()));
+      } else if (LogEdit.covers(type)) {
         boolean shows = Values.needShowing(type, change);
         Function<byte[], LogEdit.Value> shown =
             shows ? value -> values.ofStored(type, value) : LogEdit.Value::plain;
         List<LogEdit> edits = LogEdit.of(change, shown);
-        beliefs.take(id, edits);
+        all.addAll(edits);
         own.addAll(shows ? edits : List.of());
         // They changed nothing where they were made, but may beat another server's edits.
         Stream.concat(change.addedAgain().stream(), change.removedAgain().stream())
-            .forEach(value -> beliefs.of(id, change.attribute()).doubt(shown.apply(value)));
+            .forEach(value -> beliefs.of(id, attr).doubt(shown.apply(value)));
         if (type.equals(Types.MEMBER_END)) {
           doubtMembers(id, change);
         }
       }
     }
+    List<LogEdit> ofViews = views.after(event, doubtViews(event), values);
+    all.addAll(ofViews);
+    beliefs.take(id, LogEdit.asSent(all, directory.schema()));
+    own.addAll(ofViews);
     Stamp stamp = event.stamp();
     LogRecord record = record(kind, id, stamp.timeMillis(), where(id).dn, null, own);
     push(new Item(record, stamp.origin(), stamp.originUsn()));
+  }
+
+  private List<Attr> doubtViews(Event event) {
+    List<Attr> touched = views.touchedBy(event);
+    touched.forEach(view -> beliefs.of(event.entry(), view).doubt());
+    return touched;
   }
 
   /** An end that comes or goes can take a member with it, or bring one back. */
@@ -225,13 +244,15 @@ final class Cutter {
     Standing from = places.of(id);
     Name name = Objects.requireNonNull(event.newName());
     Standing to = standingFor(id, name);
+    Name oldName = Objects.requireNonNull(event.oldName());
+    Rdn oldRdn = Rdn.of(oldName.rdn());
     boolean loses = before.covers(winner) || named.contains(id);
     if (winner.origin().equals(event.stamp().origin())
         && winner.originUsn() == event.stamp().originUsn()) {
       named.add(id);
     }
     if (!loses && places.has(id)) {
-      boolean removes = event.values().stream().anyMatch(change -> !change.before().isEmpty());
+      boolean removes = event.values().stream().anyMatch(change -> removesPartOf(oldRdn, change));
       move(id, to, removes, event.stamp().timeMillis());
     } else if (!loses) {
       places.put(id, to.living(from.live()));
@@ -241,13 +262,33 @@ final class Cutter {
       moved.add(id);
     }
     boolean isPlain =
-        !loses
-            && to.equals(Standing.of(name, true))
-            && from.equals(Standing.of(Objects.requireNonNull(event.oldName()), true));
+        !loses && to.equals(Standing.of(name, true)) && from.equals(Standing.of(oldName, true));
+    for (ValueChange change : event.values()) {
+      if (!isPlain || !isOfNames(change, oldRdn, Rdn.of(name.rdn()))) {
+        beliefs.of(id, change.attribute()).doubt();
+      }
+    }
     if (!isPlain) {
-      event.values().forEach(change -> beliefs.of(id, change.attribute()).doubt());
       doubtNaming(id, from, to);
     }
+    var _ = doubtViews(event);
+  }
+
+  /** Whether a modrdn tells all of it. */
+  private boolean isOfNames(ValueChange change, Rdn from, Rdn to) {
+    return !(change.before().isEmpty() && change.after().isEmpty())
+        && change.before().stream().allMatch(value -> isPartOf(from, change, value))
+        && change.after().stream()
+            .allMatch(value -> isPartOf(from, change, value) || isPartOf(to, change, value));
+  }
+
+  private boolean removesPartOf(Rdn rdn, ValueChange change) {
+    return change.before().stream().anyMatch(value -> isPartOf(rdn, change, value));
+  }
+
+  private boolean isPartOf(Rdn rdn, ValueChange change, byte[] value) {
+    Attr attr = directory.schema().attr(change.attribute());
+    return !attr.hasOptions() && NamedValues.isPartOf(rdn, attr.type(), value);
   }
 
   private void move(long id, Standing to, boolean removesValues, long millis) {
@@ -435,6 +476,10 @@ final class Cutter {
       List<LogEdit> edits) {
     if (kind != LogRecord.Kind.MODIFY) {
       told.put(id, where(id));
+    }
+    if (!kind.edits() && views.arePossibleIn(id)) {
+      // Of a view that the entry shows, this is a doubt.
+      var _ = beliefs.of(id, View.OWN_NAME.attr(directory.schema()));
     }
     return new LogRecord(
         kind, id, places.uuid(id), millis, name, laterName, edits, LogRecord.UNSETTLED);

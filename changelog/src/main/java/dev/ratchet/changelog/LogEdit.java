@@ -3,10 +3,18 @@ package dev.ratchet.changelog;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.state.change.EntryId;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -46,10 +54,45 @@ public record LogEdit(Verb verb, String attribute, List<Value> values) {
     };
   }
 
+  /** Keeps an {@link Item} from taking its event's values of the attribute. No client sees it. */
+  static LogEdit none(String attribute) {
+    return new LogEdit(Verb.ADD, attribute, List.of());
+  }
+
   static List<LogEdit> difference(String attribute, List<Value> removed, List<Value> added) {
     return Stream.of(
             new LogEdit(Verb.DELETE, attribute, removed), new LogEdit(Verb.ADD, attribute, added))
         .filter(edit -> !edit.values.isEmpty())
+        .toList();
+  }
+
+  /** Under the names that a search gives, each of which may stand for several stored ones. */
+  public static List<LogEdit> asSent(List<LogEdit> edits, Schema schema) {
+    Map<Attr, List<LogEdit>> byAttr = new LinkedHashMap<>();
+    for (LogEdit edit : edits) {
+      if (edit.verb == Verb.REPLACE || !edit.values.isEmpty()) {
+        byAttr
+            .computeIfAbsent(schema.attr(edit.attribute).asSent(), _ -> new ArrayList<>(1))
+            .add(edit);
+      }
+    }
+    List<LogEdit> sent = new ArrayList<>(edits.size());
+    byAttr.forEach((attr, all) -> {
+      for (Verb verb : List.of(Verb.REPLACE, Verb.DELETE, Verb.ADD)) {
+        all.stream()
+            .filter(edit -> edit.verb == verb)
+            .map(LogEdit::values)
+            .reduce(LogEdit::union)
+            .ifPresent(values -> sent.add(new LogEdit(verb, attr.name(), values)));
+      }
+    });
+    return sent;
+  }
+
+  private static List<Value> union(List<Value> some, List<Value> others) {
+    Set<ByteBuffer> seen = new HashSet<>();
+    return Stream.concat(some.stream(), others.stream())
+        .filter(value -> seen.add(ByteBuffer.wrap(value.bytes)))
         .toList();
   }
 

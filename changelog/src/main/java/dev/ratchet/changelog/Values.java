@@ -3,12 +3,12 @@ package dev.ratchet.changelog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.DerivedAttributes;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.entry.SentAttributes;
 import dev.ratchet.directory.entry.ShownEnds;
 import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.history.EventText;
@@ -17,6 +17,7 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
+import dev.ratchet.schema.View;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.MemberKind;
 import java.util.List;
@@ -48,15 +49,18 @@ record Values(Directory directory, Places places, EventText text) {
     return type.equals(Types.UNIQUE_MEMBER) && UidValue.of(MemberKind.UNIQUE_MEMBER, value) != null;
   }
 
-  /** Those that the entry has now. */
+  /** Those that a search for all attributes gives under that name. */
   List<LogEdit.Value> of(Entry entry, Attr attr) {
-    Attribute held =
-        DerivedAttributes.memberKind(attr) == null
-            ? entry.storedAttribute(attr)
-            : entry.attribute(attr);
-    return held == null
-        ? List.of()
-        : held.values().stream().map(value -> ofShown(attr.type(), value)).toList();
+    if (attr.view() != null && !Views.shownBy(entry).contains(attr)) {
+      return List.of();
+    } else if (attr.view() == View.OWN_NAME && places.dn(entry.id()) instanceof Dn dn) {
+      return List.of(of(dn, entry.id()));
+    }
+    List<byte[]> held =
+        attr.type().syntax().needsBinaryOption()
+            ? SentAttributes.inBothEncodings(entry, attr)
+            : entry.values(attr);
+    return held.stream().map(value -> ofShown(attr.type(), value)).toList();
   }
 
   /** All of the entry that the log covers. */
@@ -68,9 +72,12 @@ record Values(Directory directory, Places places, EventText text) {
   }
 
   static List<Attr> attributesOf(Entry entry) {
-    return Stream.concat(
-            entry.attributes().stream().map(Attribute::attr),
+    return Stream.of(
+            entry.attributes().stream().map(held -> held.attr().asSent()),
+            Views.shownBy(entry).stream(),
             entry.derived().stream().filter(attr -> DerivedAttributes.memberKind(attr) != null))
+        .flatMap(attrs -> attrs)
+        .distinct()
         .filter(attr -> LogEdit.covers(attr.type()))
         .toList();
   }

@@ -77,6 +77,11 @@ public final class Attr {
     return new Attr(type, List.copyOf(others));
   }
 
+  /** With {@code ;binary} if its syntax asks for that, however it was written. */
+  public Attr asSent() {
+    return type.syntax().needsBinaryOption() && !isBinary() ? inOtherEncoding() : this;
+  }
+
   Attr withType(AttributeType other) {
     return hasOptions() ? new Attr(other, options) : other.attr();
   }

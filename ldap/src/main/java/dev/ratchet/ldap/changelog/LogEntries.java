@@ -26,6 +26,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the log's records into entries, with what one caller may see of them. */
@@ -34,6 +36,9 @@ final class LogEntries {
 
   /** Of version 8, as other entries' are. */
   private static final long UUID_HIGH = 0x8000;
+
+  /** LDIF has no modify without an edit. This one takes only what the write has outdated. */
+  private static final byte[] NO_EDIT = "replace: modifyTimestamp\n-\n".getBytes(UTF_8);
 
   private final PastEntries past;
   private final Sight sight;
@@ -78,7 +83,8 @@ final class LogEntries {
     if (!(sight.of(given) instanceof LogRecord record)) {
       return new Shown(entry, null, List.of());
     }
-    put(attributes, "targetDN", record.name());
+    String target = record.kind().edits() ? record.name() : asJndiSpells(record.name());
+    put(attributes, "targetDN", target);
     put(attributes, "targetEntryUUID", record.uuid().toString());
     put(attributes, "changeTime", Times.text(record.millis()));
     List<AttributeType> types = new ArrayList<>();
@@ -97,36 +103,48 @@ final class LogEntries {
         put(attributes, "changeType", "modrdn");
         put(attributes, "newRDN", newDn.rdn().toString());
         put(attributes, "deleteOldRDN", record.kind() == LogRecord.Kind.RENAME ? "TRUE" : "FALSE");
-        if (!newDn.parent().toString().equals(Dn.of(record.name()).parent().toString())) {
+        String oldParent = Dn.of(record.name()).parent().toString();
+        if (!newDn.parent().toString().equals(oldParent) || !target.endsWith("," + oldParent)) {
           put(attributes, "newSuperior", newDn.parent().toString());
         }
       }
     }
-    Entry target = access.trail().hasRules() ? past.liveOrDeleted(record.entry()) : null;
-    return new Shown(entry, target, types);
+    Entry audited = access.trail().hasRules() ? past.liveOrDeleted(record.entry()) : null;
+    return new Shown(entry, audited, types);
+  }
+
+  /**
+   * For a name that a record ends. A connector cannot look that up, so it compares the text with
+   * the name that JNDI gave it earlier.
+   */
+  private static String asJndiSpells(String dn) {
+    try {
+      return new LdapName(new LdapName(dn).getRdns()).toString();
+    } catch (InvalidNameException | IllegalArgumentException unknownToJndi) {
+      return dn;
+    }
   }
 
   private byte[] changes(LogRecord record, boolean adds, List<AttributeType> types) {
     LdifWriter text = new LdifWriter(256);
     ByteWriter out = new ByteWriter();
-    for (LogEdit edit : record.edits()) {
+    for (LogEdit edit : LogEdit.asSent(record.edits(), schema)) {
       Attr attr = schema.attr(edit.attribute());
       List<byte[]> values = edit.values().stream().map(LogEdit.Value::bytes).toList();
-      if (!LogEdit.covers(attr.type())
-          || (values.isEmpty() && (adds || edit.verb() != LogEdit.Verb.REPLACE))) {
+      if (!LogEdit.covers(attr.type()) || (adds && values.isEmpty())) {
         continue;
       }
       types.add(attr.type());
       if (adds) {
-        values.forEach(value -> text.field(edit.attribute(), value));
+        values.forEach(value -> text.field(attr.name(), value));
       } else {
         LdifWriter one = new LdifWriter(128);
-        one.field(edit.verb().name().toLowerCase(Locale.ROOT), edit.attribute().getBytes(UTF_8));
-        values.forEach(value -> one.field(edit.attribute(), value));
+        one.field(edit.verb().name().toLowerCase(Locale.ROOT), attr.name().getBytes(UTF_8));
+        values.forEach(value -> one.field(attr.name(), value));
         out.raw(one.toArray()).unsignedByte('-').unsignedByte('\n');
       }
     }
-    return adds ? text.toArray() : out.toArray();
+    return adds ? text.toArray() : out.size() > 0 ? out.toArray() : NO_EDIT;
   }
 
   private void put(Map<Attr, List<byte[]>> attributes, String name, String... values) {

@@ -2,19 +2,16 @@ package dev.ratchet.ldap.results;
 
 import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.SentAttributes;
 import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
-import dev.ratchet.schema.View;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.access.ReadTrail;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,21 +74,11 @@ public record EntryWriter(
     }
   }
 
-  /** Its clients expect every view among all attributes. Other entries' clients expect none. */
-  private static boolean isOfActiveDirectory(Entry entry) {
-    return entry.hasClass("user") || entry.hasClass("group");
-  }
-
   /** The views that were named, and the selected ones among those that the entry shows unasked. */
   private List<Attribute> views(Entry entry, List<Attr> stored) {
-    Stream<Attr> others =
-        !stored.isEmpty() && isOfActiveDirectory(entry)
-            ? Stream.of(View.values())
-                .filter(view -> view != View.TOKEN_GROUPS)
-                .map(view -> view.attr(entry.schema()))
-            : Stream.empty();
-    return Stream.of(selection.views().stream(), stored.stream(), others)
-        .flatMap(views -> views)
+    return Stream.concat(
+            selection.views().stream(),
+            Stream.concat(stored.stream(), SentAttributes.views(entry, stored)))
         .distinct()
         .filter(attr -> shows(entry, attr))
         .flatMap(attr -> Stream.ofNullable(access.asSeen(entry, attr)))
@@ -209,14 +196,11 @@ public record EntryWriter(
     if (!attr.type().syntax().needsBinaryOption() && !selection.asksForBinary(attr)) {
       return stored;
     }
-    Attribute other = entry.storedAttribute(attr.inOtherEncoding());
     if (attr.isBinary()) {
-      return other == null ? stored : null;
+      return entry.storedAttribute(attr.inOtherEncoding()) == null ? stored : null;
     }
-    Map<ByteBuffer, byte[]> values = new LinkedHashMap<>();
-    Stream.concat(stored.values().stream(), other == null ? Stream.of() : other.values().stream())
-        .forEach(value -> values.put(ByteBuffer.wrap(value), value));
-    return Attribute.of(attr.inOtherEncoding(), List.copyOf(values.values()));
+    Attr binary = attr.inOtherEncoding();
+    return Attribute.of(binary, SentAttributes.inBothEncodings(entry, binary));
   }
 
   private void write(Attribute attribute, BerWriter out) {

@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
 
 /** A consumer of the change log as the manual describes it. It never reads an entry again. */
 final class LogCopy {
@@ -47,16 +49,14 @@ final class LogCopy {
         .flatMap(name -> Stream.ofNullable(record.getAttributeValue(name)))
         .forEach(value -> story.append(' ').append(value.replace('\n', ' ')));
     String uuid = record.getAttributeValue("targetEntryUUID");
-    if (uuid == null
-        || (record.hasAttributeValue("changeType", "modify")
-            && record.getAttributeValue("changes").isEmpty())) {
+    if (uuid == null) {
       return;
     }
     ChangeLogEntry change = new ChangeLogEntry(record);
     Entry entry = entries.get(uuid);
     if (entry != null
         && change.getChangeType() != ChangeType.ADD
-        && !entry.getDN().equals(change.getTargetDN())) {
+        && !spelt(entry.getDN(), change).equals(change.getTargetDN())) {
       throw new Mismatch("change log", "has another name for " + entry.getDN() + ":" + story);
     }
     switch (change.getChangeType()) {
@@ -67,6 +67,17 @@ final class LogCopy {
       case DELETE -> entries.remove(uuid);
       case MODIFY -> change.getModifications().forEach(it -> edit(known(entry), it, schema));
       case MODIFY_DN -> rename(known(entry), change, schema);
+    }
+  }
+
+  /** A name that the record ends is spelt as JNDI does. */
+  private static String spelt(String dn, ChangeLogEntry change) {
+    try {
+      return change.getChangeType() == ChangeType.MODIFY
+          ? dn
+          : new LdapName(new LdapName(dn).getRdns()).toString();
+    } catch (InvalidNameException e) {
+      throw new Mismatch("change log", e.toString());
     }
   }
 
