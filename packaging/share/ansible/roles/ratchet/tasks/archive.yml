@@ -10,7 +10,7 @@
 - name: Install
   ansible.builtin.import_tasks: install.yml
 
-# No server runs here, so only this brings a rotated secret. The archive reads it again by itself.
+# No server runs here, so only this brings the secret of `secret rotate`. The archive reads it again by itself.
 - name: Copy the cluster secret and the public key
   ansible.builtin.copy:
     src: "{{ item.from }}"

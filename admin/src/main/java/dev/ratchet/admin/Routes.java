@@ -168,6 +168,7 @@ final class Routes implements HttpPort.Handler {
         sessions.signOut(request);
         yield new Note("Signed out.");
       }
+      case "POST /api/archive/secret" -> new ArchiveHearing(server, replicas).grant(request);
       case String _ when new ArchiveHearing(server, replicas).admits(request) ->
           new ArchiveHearing(server, replicas).answer(request);
       case String _ when route.contains(" /api/desk/") ->

@@ -2,6 +2,7 @@ package dev.ratchet.server;
 
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.peer.trust.SecretLabel;
+import dev.ratchet.peer.trust.SecretPlea;
 import dev.ratchet.peer.trust.ServerKey.Kind;
 import dev.ratchet.replication.ledger.Marks;
 import dev.ratchet.replication.ledger.Roster;
@@ -124,6 +125,31 @@ public final class SecretHolders {
       Kind.DISK.publicIn(entry.details()).ifPresent(key -> keys.put(entry.address(), key));
     }
     return keys;
+  }
+
+  /** An archive that holds the secret has published that key. */
+  public void noteArchive(String key, ObjLongConsumer<String> mark) {
+    mark.accept(archiveMark(key), retirements() + 1);
+  }
+
+  /** Voids the keys of all archives so far, for the secrets that are yet to be made. */
+  public void retireArchives(ObjLongConsumer<String> mark) {
+    mark.accept(archiveMark(""), retirements() + 1);
+  }
+
+  /** The names under which archives are to get the secret that a removal makes. */
+  public List<String> archives() {
+    Map<String, Long> keys = roster.marks().under(archiveMark(""));
+    keys.values().removeIf(number -> number <= retirements());
+    return keys.keySet().stream().map(key -> SecretPlea.ARCHIVE + key).toList();
+  }
+
+  private long retirements() {
+    return roster.marks().get(archiveMark(""));
+  }
+
+  private String archiveMark(String key) {
+    return "key " + named(SecretPlea.ARCHIVE + key);
   }
 
   private long lastGiven(String address) {

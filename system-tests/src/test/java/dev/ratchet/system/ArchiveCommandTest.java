@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.ratchet.admin.api.Invocation;
 import dev.ratchet.admin.api.Messages.CommandSignIn;
 import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.admin.client.ArchivePlea;
 import dev.ratchet.admin.client.PersonProof;
 import dev.ratchet.admin.client.Proof;
+import dev.ratchet.peer.trust.Keyring;
+import dev.ratchet.peer.trust.ServerKey;
+import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -141,6 +145,35 @@ class ArchiveCommandTest {
         cluster.ratchet("status", "--safe-to-revert", "s2").failsWith("the archive is behind"));
     awaitInStep(launch(folder));
     Cluster.eventually(() -> cluster.ratchet("status", "--safe-to-revert", "s2").ok());
+  }
+
+  @Test
+  void itFetchesTheSecretOfARemovalThatItMissedAndNobodyElseCan() throws Exception {
+    cluster = Cluster.up();
+    Path folder = scratch.resolve("archive");
+    Path own = Files.createDirectory(scratch.resolve("credentials"));
+    Keyring former = Credentials.load(cluster.lab().credentials());
+    former.create(own.resolve(Keyring.FILE_NAME));
+    String url = cluster.lab().server("s0").consoleUrl().replace("http:", "https:");
+    Object[] options = {"--credentials", own, "--url", url};
+    awaitInStep(launch(folder, options));
+    killTheArchive();
+    cluster.lab("kill", "s2").ok();
+    cluster.ratchet("remove", "s2").ok();
+    cluster.lab("kill", "s0", "s1").ok();
+    cluster.lab("start", "s0", "s1").ok();
+
+    awaitInStep(launch(folder, options));
+
+    cluster.awaitServing("s0", "s1");
+    AdminClient client = new AdminClient(() -> former, Cluster.PATIENCE);
+    assertThatIOException()
+        .isThrownBy(() -> new ArchivePlea(former, ServerKey.generate()).make(client, url))
+        .withMessageContaining("no newer secret");
+    killTheArchive();
+    cluster.ratchet("secret", "rotate").ok();
+    assertThatIOException()
+        .isThrownBy(() -> new ArchivePlea(Credentials.load(own), ServerKey.ofArchive(own)).make(client, url));
   }
 
   @Test

@@ -33,8 +33,14 @@ public final class SecretMessages {
    * @param diskKeys the public keys that the listed servers have published, by address
    * @param removed the addresses of the removed servers whose secret still works
    * @param highest the highest number that a secret is known to have had
+   * @param archives the names under which they get a removal's secret
    */
-  public record Holders(Map<String, String> diskKeys, List<String> removed, int highest) {}
+  public record Holders(Map<String, String> diskKeys, List<String> removed, int highest, List<String> archives) {
+    /** 0.8.0 sends no archives. */
+    public Holders {
+      archives = Objects.requireNonNullElse(archives, List.of());
+    }
+  }
 
   /** Asks a server to replace the secret itself, for a person who must not learn it. */
   public record Replacement(List<String> leftOut) {}

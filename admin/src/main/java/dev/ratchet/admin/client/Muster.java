@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The listed servers at one moment, and whether a {@link Rotation} may take a step with those that
@@ -69,6 +70,11 @@ record Muster(
 
   List<String> addresses() {
     return reports.stream().map(report -> report.server().address()).toList();
+  }
+
+  /** Who may fetch a removal's secret later. */
+  List<String> entitled() {
+    return Stream.concat(addresses().stream(), holders.archives().stream()).toList();
   }
 
   List<Member> holding(Predicate<HeldSecrets> which) {

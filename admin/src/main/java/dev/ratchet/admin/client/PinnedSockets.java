@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
@@ -21,9 +22,13 @@ final class PinnedSockets extends SSLSocketFactory {
   private final SSLSocketFactory plain;
 
   PinnedSockets(X509Certificate pinned) {
+    this(pinned, pinned::equals);
+  }
+
+  PinnedSockets(X509Certificate pinned, Predicate<X509Certificate> accepts) {
     try {
       SSLContext context = SSLContext.getInstance("TLSv1.3");
-      context.init(null, new TrustManager[] {new Pin(pinned)}, null);
+      context.init(null, new TrustManager[] {new Pin(pinned, accepts)}, null);
       plain = context.getSocketFactory();
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
@@ -82,15 +87,17 @@ final class PinnedSockets extends SSLSocketFactory {
 
   private static final class Pin extends X509ExtendedTrustManager {
     private final X509Certificate pinned;
+    private final Predicate<X509Certificate> accepts;
 
-    Pin(X509Certificate pinned) {
+    Pin(X509Certificate pinned, Predicate<X509Certificate> accepts) {
       this.pinned = pinned;
+      this.accepts = accepts;
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type)
         throws CertificateException {
-      if (!chain[0].equals(pinned)) {
+      if (!accepts.test(chain[0])) {
         throw new CertificateException(
             SecretLabel.of(pinned).explainMismatch(SecretLabel.of(chain[0])));
       }

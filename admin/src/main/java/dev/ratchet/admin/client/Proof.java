@@ -6,7 +6,7 @@ import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /** How a client and a server recognise each other. The server goes first. */
-public sealed interface Proof permits SecretProof, PersonProof, PassProof {
+public sealed interface Proof permits SecretProof, PersonProof, PassProof, ArchivePlea {
   /** Sends the caller's request over a connection that is not open yet. */
   interface Request {
     HttpURLConnection send(HttpURLConnection connection) throws IOException;

@@ -69,7 +69,7 @@ public final class Rotation {
     Member decider = Collections.min(first.present(), Comparator.comparing(Member::address));
     // Always a fresh one: a secret that was staged earlier may be known to a server since removed.
     int highest = Math.max(first.newest(), first.holders().highest());
-    advance(keyring.stage(highest, forRemoval ? first.addresses() : List.of()), decider, first);
+    advance(keyring.stage(highest, forRemoval ? first.entitled() : List.of()), decider, first);
     advance(keyring.step(), decider, muster(forRemoval));
     Muster last = muster(forRemoval);
     advance(keyring.step(), decider, last);

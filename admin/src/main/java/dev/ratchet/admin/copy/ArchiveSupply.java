@@ -65,6 +65,9 @@ public final class ArchiveSupply {
     Journaled now =
         ask(replica -> {
           ArchiveMarks.report(replica, server.secret().clusterId(), question, witness);
+          if (request.ticket().isEmpty() && !request.text("key").isEmpty()) {
+            server.secretHolders(replica).noteArchive(request.text("key"), replica.operator()::mark);
+          }
           new SafeguardMarks(replicas).noteBackup(replica, question.backupMillis());
           Ledger ledger = replica.ledger();
           return new Journaled(
@@ -115,6 +118,7 @@ public final class ArchiveSupply {
     awaitCommon(
         ask(replica -> {
           ArchiveMarks.retire(replica, server.secret().clusterId());
+          server.secretHolders(replica).retireArchives(replica.operator()::mark);
           return replica.ledger().lastUsn();
         }));
     return new Note("The cluster no longer expects an archive, until one runs again.");

@@ -217,6 +217,11 @@ public final class ClusterOptions {
     return new SecretProof(() -> keyring);
   }
 
+  /** Whether it reads the secret from a copy that no server keeps current. */
+  public boolean hasOwnSecret() {
+    return person == null && credentials != null;
+  }
+
   public boolean actsAsPerson() {
     return person != null;
   }

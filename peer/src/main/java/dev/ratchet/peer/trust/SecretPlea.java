@@ -18,6 +18,9 @@ public record SecretPlea(String address, X509Certificate held) {
   /** Where a parcel has the length of its sender's key. */
   private static final int MARK = 0;
 
+  /** An archive has no address, so it goes by this and its public key. */
+  public static final String ARCHIVE = "archive ";
+
   /** It is empty if the bytes may be a parcel. */
   public static Optional<SecretPlea> in(byte[] bytes) throws CertificateException {
     ByteReader in = new ByteReader(bytes);

@@ -64,6 +64,23 @@ public record ServerKey(String publicKey, String privateKey) {
     }
   }
 
+  /** An archive's, from its credentials. It is made if they have none. */
+  public static ServerKey ofArchive(Path credentials) throws IOException {
+    Path file = credentials.resolve("archive-key");
+    if (Files.exists(credentials.resolve(Kind.SPARE.file))) {
+      // The archive would fetch the secret that the removal of that server makes.
+      throw new IOException(credentials + " belongs to a server");
+    } else if (!Files.exists(file)) {
+      ServerKey key = generate();
+      PrivateFiles.replace(file, key.publicKey + "\n" + key.privateKey);
+    }
+    List<String> lines = Files.readAllLines(file, ISO_8859_1);
+    if (lines.size() != 2) {
+      throw new IOException(file + " is damaged; delete it");
+    }
+    return new ServerKey(lines.getFirst(), lines.getLast());
+  }
+
   public static ServerKey generate() {
     KeyPair pair = Certificates.newKeys();
     return new ServerKey(
