@@ -42,6 +42,7 @@ class MomentsTest extends ArchiveRig {
   @ValueSource(ints = {500, 5000})
   void aLateAnswerMovesNoMoment(int lateMillis) throws IOException {
     cluster.cut = true;
+    read(1);
     cluster.stall =
         () -> {
           cluster.now += lateMillis;
