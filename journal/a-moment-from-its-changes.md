@@ -36,4 +36,4 @@ The core's own records may be dated by an unchecked clock, so they end no run. O
 
 ## The check
 
-`RandomMomentsTest` restores to the dates of random writes, and compares with their true order. It mixes stalled lines, steps of the clock, cuts, removals, readmissions, reopenings and crashes, on a mock cluster. 200 seeds of 12 moments passed.
+`RandomMomentsTest` restores to the dates of random writes, and compares with their true order. It mixes stalled lines, steps of the clock, cuts, removals, readmissions, reopenings and crashes, on a mock cluster. 200 seeds of 12 moments passed. The code of 0.8.0 failed 20 of the first 24.

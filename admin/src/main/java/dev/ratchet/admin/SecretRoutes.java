@@ -73,7 +73,11 @@ record SecretRoutes(Server server) {
     return Replicas.await(
         server.ask(replica -> {
           SecretHolders holders = server.secretHolders(replica);
-          return new Holders(holders.diskKeys(), holders.removedWithSecret(), holders.highest(), holders.archives());
+          return new Holders(
+              holders.diskKeys(),
+              holders.removedWithSecret(),
+              holders.highest(),
+              holders.archives());
         }));
   }
 }

@@ -173,7 +173,8 @@ class ArchiveCommandTest {
     killTheArchive();
     cluster.ratchet("secret", "rotate").ok();
     assertThatIOException()
-        .isThrownBy(() -> new ArchivePlea(Credentials.load(own), ServerKey.ofArchive(own)).make(client, url));
+        .isThrownBy(() ->
+            new ArchivePlea(Credentials.load(own), ServerKey.ofArchive(own)).make(client, url));
   }
 
   @Test

@@ -242,6 +242,12 @@ class BackupTest {
     Disks.delete(server.data());
   }
 
+  private static void assertExportLacks(Path backup, String site) {
+    Outcome export = ratchet("export", "--backup", backup);
+    export.failsWith("may lack the last writes of the site " + site);
+    assertThat(export.out()).startsWith("# This export may lack").contains("uid: beyond");
+  }
+
   @Test
   void aCopyHasEverySitesWritesOrNamesTheSitesThatItLacks(@TempDir Path folder) throws IOException {
     try (Cluster own = Cluster.up("--servers", 6, "--sites", 3)) {
@@ -252,11 +258,11 @@ class BackupTest {
       own.awaitStatus("Cut off from");
       Path partial = folder.resolve("partial");
       own.ratchet("backup", partial).failsWith("may lack the last writes of the site " + site);
-      assertThat(ratchet("export", "--backup", partial).ok()).contains("uid: beyond");
+      assertExportLacks(partial, site);
       Path nightly = folder.resolve("nightly");
       ratchet("backup", nightly, "--config", own.lab().server("s0").config())
           .failsWith("may lack the last writes of the site " + site);
-      assertThat(ratchet("export", "--backup", nightly).ok()).contains("uid: beyond");
+      assertExportLacks(nightly, site);
       Path text = folder.resolve("ldif");
       own.ratchet("export", "--server", "s0", "--out", text).failsWith("of the sites");
       assertThat(text).content().startsWith("# This export may lack").contains("uid: within");

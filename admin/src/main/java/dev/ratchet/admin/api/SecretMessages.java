@@ -35,7 +35,8 @@ public final class SecretMessages {
    * @param highest the highest number that a secret is known to have had
    * @param archives the names under which they get a removal's secret
    */
-  public record Holders(Map<String, String> diskKeys, List<String> removed, int highest, List<String> archives) {
+  public record Holders(
+      Map<String, String> diskKeys, List<String> removed, int highest, List<String> archives) {
     /** 0.8.0 sends no archives. */
     public Holders {
       archives = Objects.requireNonNullElse(archives, List.of());

@@ -22,7 +22,8 @@ public record ArchivePlea(Keyring held, ServerKey key) implements Proof {
     try {
       byte[] plea = plea().encode();
       Envelope answer =
-          like.with(this).ask(url, "archive/secret", Envelope.of(out -> out.bytes(plea)), Envelope.class);
+          like.with(this)
+              .ask(url, "archive/secret", Envelope.of(out -> out.bytes(plea)), Envelope.class);
       Keyring next = SecretParcel.open(answer.open().bytes(), List.of(key), held, _ -> false);
       held.requireForward(next);
       return next;

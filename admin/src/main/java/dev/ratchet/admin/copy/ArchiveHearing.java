@@ -55,7 +55,8 @@ public record ArchiveHearing(Server server, Replicas replicas) {
   public Envelope grant(AdminRequest request) throws IOException {
     Keyring held = server.secret().current();
     try {
-      if (SecretPlea.in(request.body(Envelope.class).open().bytes()).orElse(null) instanceof SecretPlea plea
+      if (SecretPlea.in(request.body(Envelope.class).open().bytes()).orElse(null)
+              instanceof SecretPlea plea
           && plea.address().startsWith(SecretPlea.ARCHIVE)
           && !held.accepts(plea.held())
           && held.follows(plea.held())

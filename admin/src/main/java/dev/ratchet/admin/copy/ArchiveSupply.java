@@ -66,7 +66,9 @@ public final class ArchiveSupply {
         ask(replica -> {
           ArchiveMarks.report(replica, server.secret().clusterId(), question, witness);
           if (request.ticket().isEmpty() && !request.text("key").isEmpty()) {
-            server.secretHolders(replica).noteArchive(request.text("key"), replica.operator()::mark);
+            server
+                .secretHolders(replica)
+                .noteArchive(request.text("key"), replica.operator()::mark);
           }
           new SafeguardMarks(replicas).noteBackup(replica, question.backupMillis());
           Ledger ledger = replica.ledger();

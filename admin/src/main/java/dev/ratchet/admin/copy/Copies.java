@@ -84,13 +84,18 @@ public final class Copies {
     };
   }
 
-  private static void export(
-      Path checkpoint, List<String> lackingSites, OutputStream out, boolean withConfig, long now)
-      throws IOException {
-    for (String site : lackingSites) {
+  /** The comments with which an export begins. */
+  public static void noteLackingSites(List<String> sites, OutputStream out) throws IOException {
+    for (String site : sites) {
       String comment = "# This export may lack the last writes of the site " + Wording.safe(site);
       out.write((comment + ".\n\n").getBytes(UTF_8));
     }
+  }
+
+  private static void export(
+      Path checkpoint, List<String> lackingSites, OutputStream out, boolean withConfig, long now)
+      throws IOException {
+    noteLackingSites(lackingSites, out);
     try (StoredEntries entries = StoredEntries.withoutJournal(checkpoint)) {
       Exporter.write(entries.directory(), checkpoint, out, withConfig, now);
     }

@@ -57,7 +57,9 @@ final class AdminPorts implements Servers {
       return ServerKey.ofArchive(connection.credentials());
     } catch (IOException e) {
       System.err.println(
-          "After a removal, copy the new secret here: the archive cannot keep a key of its own (" + e.getMessage() + ").");
+          "After a removal, copy the new secret here: the archive cannot keep a key of its own ("
+              + e.getMessage()
+              + ").");
       return null;
     }
   }
@@ -121,17 +123,22 @@ final class AdminPorts implements Servers {
   public Presence compare(String url, List<Position> heads) throws IOException {
     Envelope question = Envelope.of(out -> out.list(heads, Position::write));
     return Presence.read(
-        call(url, client -> client.showing(pass).ask(url, "archive/compare", question, Envelope.class))
+        call(
+                url,
+                client ->
+                    client.showing(pass).ask(url, "archive/compare", question, Envelope.class))
             .open());
   }
 
   @Override
   public void testify(String url, Testimony testimony) throws IOException {
     var _ =
-        call(url, client ->
-            client
-                .showing(pass)
-                .ask(url, "archive/testimony", Envelope.of(testimony::write), Note.class));
+        call(
+            url,
+            client ->
+                client
+                    .showing(pass)
+                    .ask(url, "archive/testimony", Envelope.of(testimony::write), Note.class));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.ratchet.cli.copy;
 
+import dev.ratchet.admin.copy.Copies;
 import dev.ratchet.cli.connect.OneServer;
 import dev.ratchet.disk.DirectoryLock;
 import dev.ratchet.interop.exporting.ExportWarning;
@@ -105,8 +106,10 @@ public final class ExportCommand implements Callable<Integer> {
       if (data == null) {
         try (BackupFile source = past.key.open(past.backup(backup), scratch)) {
           asOf = Instant.parse(past.unpack(source, unpacked, null));
+          lackingSites = past.isArchive() ? List.of() : source.manifest().lackingSites();
         }
       }
+      Copies.noteLackingSites(lackingSites, out);
       Path files = data == null ? unpacked : data;
       try (var _ = DirectoryLock.forReading(files);
           StoredEntries entries = StoredEntries.open(files, unpacked)) {

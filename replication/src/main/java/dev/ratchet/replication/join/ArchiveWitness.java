@@ -145,6 +145,8 @@ public final class ArchiveWitness {
 
   /** What to add to other advice for a cluster that has lost writes. */
   String offer() {
-    return ArchiveMark.showsWitness(ledger) ? " " + ROLL_FORWARD : "";
+    return ArchiveMark.IN_STEP.inAnyEpoch(ledger) > ArchiveMark.RETIRED.inAnyEpoch(ledger)
+        ? " " + ROLL_FORWARD
+        : "";
   }
 }

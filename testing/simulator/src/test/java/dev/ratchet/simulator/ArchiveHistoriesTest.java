@@ -189,6 +189,24 @@ class ArchiveHistoriesTest {
   }
 
   @Test
+  void aRevertOfAllJustAfterAWholeRestoreStillOffersTheArchive() {
+    begin(3, 1);
+    archive.setRunning(false);
+    DiskImage backup = story.snapshot("A");
+    all().forEach(machine -> machine.replaceDisk(new DiskImage()));
+    story.server("A").restoreWhole(backup, story.cluster.world.random);
+    all().forEach(Machine::start);
+    awaitAll();
+
+    List<String> names = List.of("A", "B", "C");
+    List<DiskImage> disks = names.stream().map(story::snapshot).toList();
+    names.forEach(name -> story.revert(name, disks.get(names.indexOf(name))));
+
+    requireClosed();
+    assertThat(story.status("A").nextStep()).contains("ratchet restore --whole --archive");
+  }
+
+  @Test
   void aServerThatKeptRunningMakesTheArchiveNeedless() {
     begin(7, 1);
     archive.setRunning(false);
