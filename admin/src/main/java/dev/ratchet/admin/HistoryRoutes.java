@@ -108,7 +108,7 @@ record HistoryRoutes(ServedDirectory served) {
     }
     return new Query(
         entry.isEmpty() ? EntryId.NONE : text.entry(entry),
-        by.isEmpty() ? null : text.author(by),
+        by.isEmpty() ? null : text.author(by, since),
         since,
         until,
         request.text("after"));

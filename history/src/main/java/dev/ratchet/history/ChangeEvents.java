@@ -14,6 +14,7 @@ import dev.ratchet.state.change.ChangeSize;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.KeptValues;
+import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Name;
 import dev.ratchet.state.change.Op;
 import dev.ratchet.state.change.PasswordLineage;
@@ -33,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out the events of one change. No secret value leaves this class. */
 final class ChangeEvents {
-  /** A replace of them is stored as edits of single values. */
-  private static final String KEYS = "sshPublicKey";
-
   private final Stamp stamp;
   private final Provenance provenance;
   private final Schema schema;
@@ -136,13 +134,20 @@ final class ChangeEvents {
         default -> {}
       }
     }
-    provenance
-        .kept()
-        .members()
-        .forEach(members ->
-            changes.put(members.attribute(), relisted(members, changes.get(members.attribute()))));
-    if (provenance.wholeSets().contains(KEYS)) {
-      changes.put(KEYS, relisted(new KeptValues.KeptMembers(KEYS, null), changes.get(KEYS)));
+    for (KeptValues.KeptMembers set : provenance.kept().members()) {
+      String name = set.attribute();
+      if (MemberKind.of(name) == null && set.values() instanceof List<byte[]> values) {
+        values.forEach(value -> edit(unchanged, name, value, true));
+        changes.put(name, relisted(new KeptValues.KeptMembers(name, null), changes.get(name)));
+      } else {
+        changes.put(name, relisted(set, changes.get(name)));
+      }
+    }
+    if (provenance.wholeSets().contains(KeptValues.KEYS)) {
+      changes.put(
+          KeptValues.KEYS,
+          relisted(
+              new KeptValues.KeptMembers(KeptValues.KEYS, null), changes.get(KeptValues.KEYS)));
     }
     Map<String, Stamp> places = places(edits, priors);
     List<ValueChange> kept = new ArrayList<>(changes.size());

@@ -11,6 +11,7 @@ import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.directory.recycle.RecycleBin;
+import dev.ratchet.platform.Wording;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Types;
@@ -29,11 +30,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns events into {@link ShownChange}s, and names into what a query needs. For one request. */
 public final class EventText {
   private static final String OPERATOR = "operator:";
+  private static final int MOST_NAMESAKES = 10;
 
   private final Directory directory;
   private final RecycleBin bin;
@@ -67,12 +70,41 @@ public final class EventText {
   }
 
   /**
-   * Takes an account as {@link #entry} does, or an operator as {@link #nameOf(Author)} gives it.
+   * Takes an account as {@link #entry} does, or an operator as {@link #nameOf(Author)} gives it. It
+   * refuses a DN that several accounts have had since that time.
    */
-  public AuthorFilter author(String name) {
-    return name.startsWith(OPERATOR) && name.length() > OPERATOR.length()
-        ? new AuthorFilter(EntryId.NONE, name.substring(OPERATOR.length()))
-        : new AuthorFilter(entry(name), "");
+  public AuthorFilter author(String name, long sinceMillis) {
+    if (name.startsWith(OPERATOR) && name.length() > OPERATOR.length()) {
+      return new AuthorFilter(EntryId.NONE, name.substring(OPERATOR.length()));
+    }
+    if (name.contains("=") && Dn.parseOrNull(name) instanceof Dn dn) {
+      Stream<String> deleted =
+          bin
+              .newest(
+                  item ->
+                      item.deletion().stamp().timeMillis() >= sinceMillis
+                          && directory.schema().isSameName(item.dn(), dn),
+                  MOST_NAMESAKES)
+              .items()
+              .stream()
+              .map(item ->
+                  "%s (deleted at %s)"
+                      .formatted(
+                          item.uuid(),
+                          Wording.time(
+                              Instant.ofEpochMilli(item.deletion().stamp().timeMillis()))));
+      List<String> holders =
+          Stream.concat(
+                  Stream.ofNullable(directory.get(dn)).map(live -> live.uuid() + " (live)"),
+                  deleted)
+              .toList();
+      if (holders.size() > 1) {
+        throw new IllegalArgumentException(
+            "several accounts have had the name %s; give --by the entryUUID of one: %s"
+                .formatted(name, String.join(", ", holders)));
+      }
+    }
+    return new AuthorFilter(entry(name), "");
   }
 
   /** Takes ISO 8601, with a Z or an offset. */

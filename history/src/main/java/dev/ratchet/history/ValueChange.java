@@ -52,7 +52,9 @@ public record ValueChange(
      */
     SECRET,
     /**
-     * A replace of keys, or of very many members. The lists have only what it removed and added.
+     * A replace of very many members, or of another set that merges value by value, as classes do.
+     * The lists have only what it removed and added. If it is known what it kept, that is {@link
+     * #addedAgain}.
      */
     RELISTED
   }

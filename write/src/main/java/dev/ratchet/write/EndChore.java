@@ -32,7 +32,10 @@ record EndChore(Step step, List<StoredEnd> ends) implements WriteGuard {
     ANNOUNCE,
 
     DISCARD_MEMBERS,
-    DISCARD_ENDS
+    DISCARD_ENDS,
+
+    /** For members that are purged here, which another server may still undelete. */
+    DISCARD_BOTH
   }
 
   /** A removal has the least version that will do, so it loses to an add that is on its way. */
@@ -68,7 +71,9 @@ record EndChore(Step step, List<StoredEnd> ends) implements WriteGuard {
       throw Refusal.of(ResultCode.ASSERTION_FAILED, "the time has been corrected meanwhile");
     } else if (step == Step.ANNOUNCE) {
       editor.announce(ends);
-    } else if (step != Step.DISCARD_MEMBERS) {
+    } else if (step == Step.DISCARD_BOTH) {
+      ends.forEach(editor::removeWithLinks);
+    } else if (step == Step.DISCARD_ENDS) {
       ends.forEach(end -> editor.remove(end.value(), false));
     }
   }

@@ -102,6 +102,16 @@ final class EndEditor {
     idle.add(ByteBuffer.wrap(added.getLast()));
   }
 
+  /** The membership was over at its end, so an add from after that beats this. */
+  void removeWithLinks(StoredEnd end) {
+    remove(end.value(), false);
+    for (MemberKind kind : MemberKind.OF_ENTRIES) {
+      if (group != null && group.row().hasMembers(kind)) {
+        breaks.add(new Edit.Member(kind, end.memberId(), false, end.moment()));
+      }
+    }
+  }
+
   boolean hasCome(StoredEnd end) {
     return held.hasCome(end, now);
   }

@@ -74,7 +74,8 @@ record ModifyOperation(
 
   @Override
   public KeptValues kept(Plan plan) {
-    return new OldValues(reads).keptBy(Objects.requireNonNull(plan.before()), plan.edits());
+    return new OldValues(reads)
+        .keptBy(Objects.requireNonNull(plan.before()), plan.edits(), modify.mods());
   }
 
   @Override

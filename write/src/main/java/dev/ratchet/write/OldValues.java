@@ -4,18 +4,22 @@ import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.UrlRemovals;
+import dev.ratchet.model.Format;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.AttributeState;
 import dev.ratchet.state.StampedValues;
 import dev.ratchet.state.change.Edit;
 import dev.ratchet.state.change.KeptValues;
+import dev.ratchet.state.change.KeptValues.KeptMembers;
 import dev.ratchet.state.change.PasswordLineage;
 import dev.ratchet.state.change.Provenance.Prior;
+import dev.ratchet.write.request.Mod;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -106,8 +110,7 @@ final class OldValues {
     return new Prior(position, Prior.Kind.WITHHELD, List.of());
   }
 
-  KeptValues keptBy(Entry before, List<Edit> edits) {
-
+  KeptValues keptBy(Entry before, List<Edit> edits, List<Mod> mods) {
     PasswordLineage passwords = null;
     for (Edit edit : edits) {
       if (edit instanceof Edit.Replace replace
@@ -115,7 +118,29 @@ final class OldValues {
         passwords = lineage(replace, before);
       }
     }
-    return new KeptValues(passwords, reads.keptMembers());
+    List<KeptMembers> kept = new ArrayList<>(reads.keptMembers());
+    mods.stream()
+        .filter(
+            mod -> mod.kind() == Mod.Kind.REPLACE && reads.stamping().format() >= Format.SEVENTH)
+        .map(mod -> mod.attr().name())
+        .filter(name -> Edit.perValue(name) && !name.equals(KeptValues.KEYS))
+        .distinct()
+        .forEach(name -> kept.add(keptOf(name, before, edits)));
+    return new KeptValues(passwords, kept);
+  }
+
+  /** Like one of members, a replace of such a set edits only the values that differ. */
+  private static KeptMembers keptOf(String name, Entry before, List<Edit> edits) {
+    Set<ByteBuffer> edited = new HashSet<>();
+    for (Edit edit : edits) {
+      if (edit instanceof Edit.Value value && value.attribute().equals(name)) {
+        edited.add(ByteBuffer.wrap(value.value()));
+      }
+    }
+    List<byte[]> kept =
+        stored(before, name).stream().filter(it -> !edited.contains(ByteBuffer.wrap(it))).toList();
+    return new KeptMembers(
+        name, kept.stream().mapToLong(it -> it.length).sum() > MAX_BYTES ? null : kept);
   }
 
   private static @Nullable PasswordLineage lineage(Edit.Replace edit, Entry before) {

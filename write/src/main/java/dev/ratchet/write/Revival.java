@@ -101,7 +101,8 @@ final class Revival {
     if (unrecordedLoser) {
       ops.add(new Op.HeldName(entry.id(), entry.name(), since, Op.HeldName.Event.NO_HOLDER));
     }
-    if (moves() && !entry.marked()) {
+    // Values that wait for the name are its own from now on, even if an unseen delete holds.
+    if (!entry.marked()) {
       ops.add(new Op.HeldName(entry.id(), name, since, Op.HeldName.Event.TAKE));
     }
     if (soleName) {

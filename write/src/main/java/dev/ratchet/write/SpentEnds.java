@@ -3,15 +3,18 @@ package dev.ratchet.write;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.entry.Members;
 import dev.ratchet.directory.entry.ShownEnds;
 import dev.ratchet.directory.published.TimedGroups;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.state.GroupEnds;
 import dev.ratchet.state.StoredEnd;
+import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.write.request.WriteResult;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -101,25 +104,32 @@ final class SpentEnds {
     }
     ShownEnds reader = new ShownEnds(new EntryFinder(directory.published()));
     int before = all.size();
+    List<StoredEnd> ofPurged = new ArrayList<>(0);
     for (StoredEnd end : ends.all()) {
       Entry member = reader.memberOf(end);
-      if (!reader.hasMembership(group, end)
-          || (member == null && isPastUndelete(end, reader, now))) {
+      if (!reader.hasMembership(group, end)) {
         all.put(spent(group, end, member, EndChore.Step.DISCARD_ENDS), end);
+      } else if (member == null && isPurged(end, reader, now)) {
+        ofPurged.add(end);
       } else if (member != null && ends.hasReceipt(end)) {
         all.put(spent(group, end, member, EndChore.Step.DISCARD_MEMBERS), end);
       }
     }
+    // A member that is kept as text has no link to remove, and so keeps its end.
+    Set<Long> texts = new HashSet<>(Set.of(EntryId.NONE));
+    for (MemberKind kind : ofPurged.isEmpty() ? List.<MemberKind>of() : MemberKind.OF_ENTRIES) {
+      texts.addAll(Members.namedEvenIfDeleted(directory.published(), group, kind));
+    }
+    ofPurged.stream()
+        .filter(end -> !texts.contains(end.memberId()))
+        .forEach(end -> all.put(spent(group, end, null, EndChore.Step.DISCARD_BOTH), end));
     if (all.size() == before) {
       clean.put(id, new Clean(ends, now + CLEAN_FOR_MILLIS));
     }
   }
 
-  /**
-   * A deleted member keeps its end for as long as an undelete could bring it back into the group.
-   * Only its purge shows that no server would make one.
-   */
-  private boolean isPastUndelete(StoredEnd end, ShownEnds reader, long now) {
+  /** Until then, the end may yet be taken back or extended. */
+  private boolean isPurged(StoredEnd end, ShownEnds reader, long now) {
     return end.moment() + 2 * directory.tombstoneLifetime().toMillis() <= now
         && !reader.hasTombstone(end);
   }

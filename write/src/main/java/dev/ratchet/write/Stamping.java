@@ -9,10 +9,12 @@ import java.util.function.Supplier;
 /**
  * How one write is to be stamped.
  *
+ * @param format the one that every server can read
  * @param secret the attributes whose values must never merge, such as two passwords
  * @param run gives the one that will stamp it
  */
 record Stamping(
+    int format,
     Predicate<AttributeType> secret,
     Forgetting forgetting,
     Supplier<RunId> run,

@@ -260,7 +260,7 @@ public final class Writer implements AutoCloseable {
         directory,
         dynamicGroups,
         hints,
-        new Stamping(secret, forgetting, origin, condition),
+        new Stamping(replica.format(), secret, forgetting, origin, condition),
         options.requester());
   }
 

@@ -10,12 +10,15 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import dev.ratchet.directory.entry.EndedMembers;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.published.TimedGroups;
+import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.state.GroupEnds;
+import dev.ratchet.state.change.Op;
 import dev.ratchet.write.fixture.WritableStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +73,24 @@ class MemberExpiryTest {
     assertThat(endsAfterTidying()).isOne();
     store.purge();
     assertThat(endsAfterTidying()).isZero();
+  }
+
+  @Test
+  void anUndeleteFromAServerThatHadNotPurgedItBringsNoMembershipBack() {
+    store.core.rollCall.complete(true);
+    long ann = store.entry(ANN).id();
+    store.save(WritableStore.delete(ANN));
+    Tombstone kept = Tombstone.of(store.directory, ann);
+    Op[] undelete =
+        Stream.concat(kept.undeletion(kept.name()).stream(), kept.carried().stream())
+            .toArray(Op[]::new);
+    store.core.now = Instant.parse("2040-01-01T00:00:00Z").toEpochMilli();
+    store.purge();
+    assertThat(endsAfterTidying()).isZero();
+
+    store.core.originate(undelete);
+
+    assertThat(store.values(ANN, "memberOf")).isEmpty();
   }
 
   private int endsAfterTidying() {

@@ -5,6 +5,7 @@ import dev.ratchet.admin.api.Messages.Conflicts;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.index.StrayReferences;
 import dev.ratchet.directory.verify.ConflictReport;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.security.access.ReadTrail;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** What partitions have left for a person to decide. */
@@ -34,7 +36,9 @@ public record ConflictList(Directory directory) {
 
   public Conflicts describe(ReadTrail trail) {
     return new Conflicts(
-        Stream.concat(all().map(found -> shown(found, trail)), definitions()).toList());
+        Stream.of(all().map(found -> shown(found, trail)), definitions(), lostDefinitions())
+            .flatMap(some -> some)
+            .toList());
   }
 
   private Conflict shown(Found found, ReadTrail trail) {
@@ -65,6 +69,21 @@ public record ConflictList(Directory directory) {
                                 : "holds under a substitute OID",
                             lost.getKey()),
                     ""));
+  }
+
+  /** One server can take a definition away while another gives its attribute a DN. */
+  Stream<Conflict> lostDefinitions() {
+    return StrayReferences.terms(directory.published().store(), directory.schema()).stream()
+        .filter(term ->
+            LongStream.of(directory.published().store().term(term))
+                .anyMatch(id -> directory.get(id) != null))
+        .map(term ->
+            new Conflict(
+                "schema",
+                Schema.ENTRY.toString(),
+                "Values of %s name entries, but it has lost its definition or its DN syntax. Define it again, or delete those values."
+                    .formatted(StrayReferences.attributeOf(term)),
+                ""));
   }
 
   /** A later release may build in what an operator had to add, and nothing is lost by that. */

@@ -73,12 +73,16 @@ public final class StrayReferences {
     for (byte[] term = firstTerm(store, Keys.index(Keys.BOUND_INDEX));
         term != null;
         term = firstTerm(store, Keys.after(term))) {
-      int start = Keys.INDEX_NUMBER_BYTES;
-      if (possibleIn(schema.type(new String(term, start, term.length - start - 1, UTF_8)))) {
+      if (possibleIn(schema.type(attributeOf(term)))) {
         terms.add(term);
       }
     }
     return terms;
+  }
+
+  public static String attributeOf(byte[] term) {
+    int start = Keys.INDEX_NUMBER_BYTES;
+    return new String(term, start, term.length - start - 1, UTF_8);
   }
 
   private static byte @Nullable [] firstTerm(CachedStore store, byte[] from) {

@@ -1,9 +1,13 @@
 package dev.ratchet.reconcile.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ratchet.model.Sha256;
 import dev.ratchet.schema.Attr;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -107,12 +111,23 @@ public final class Undo {
       return new CopiedValues(name, base64, rest, lateUuids, waiting, part, parts);
     }
 
+    public @Nullable String waitingFormOf(String base64) {
+      return waiting.get(keyOf(base64));
+    }
+
+    /** A key is a name in JSON, whose reader takes 50,000 characters. */
+    private static String keyOf(String base64) {
+      return base64.length() <= 50_000
+          ? base64
+          : HexFormat.of().formatHex(Sha256.newDigest().digest(base64.getBytes(UTF_8)));
+    }
+
     /** With the stored form that {@code bind} gives each plain value. */
     public CopiedValues waitingAs(UnaryOperator<byte[]> bind) {
       Map<String, String> forms = new HashMap<>();
       for (String value : base64) {
         byte[] bound = bind.apply(Base64.getDecoder().decode(value));
-        forms.put(value, Base64.getEncoder().encodeToString(bound));
+        forms.put(keyOf(value), Base64.getEncoder().encodeToString(bound));
       }
       return new CopiedValues(name, base64, uuids, lateUuids, forms, part, parts);
     }

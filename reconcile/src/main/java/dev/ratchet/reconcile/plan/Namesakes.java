@@ -125,7 +125,7 @@ record Namesakes(EntryCopy copy, Map<Attr, List<String>> unbound, List<String> l
       if (naming.test(value)) {
         texts.add(value);
         continue;
-      } else if (values.waiting().get(base64) instanceof String form) {
+      } else if (values.waitingFormOf(base64) instanceof String form) {
         byte[] stored = Base64.getDecoder().decode(form);
         long taker = resolver.idOf(stored);
         if (taker != EntryId.NONE) {
@@ -162,7 +162,7 @@ record Namesakes(EntryCopy copy, Map<Attr, List<String>> unbound, List<String> l
       byte[] uid = Base64.getDecoder().decode(base64);
       if ((live != null
               && live.hasMemberName(MemberKind.MEMBER_UID, Types.MEMBER_UID.normalize(uid)))
-          || !(values.waiting().get(base64) instanceof String then)
+          || !(values.waitingFormOf(base64) instanceof String then)
           || Holders.uuids(directory, Types.UID, uid).stream()
               .allMatch(new String(Base64.getDecoder().decode(then), UTF_8)::contains)) {
         kept.add(uid);

@@ -13,6 +13,7 @@ import dev.ratchet.reconcile.write.MemberChanges;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
+import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.signin.ImpliedByVersions;
 import dev.ratchet.state.MemberEnd;
@@ -45,6 +46,7 @@ public final class ValuePlan {
   private final Schema schema;
   private final @Nullable Entry held;
   private final Dn dn;
+  private final long createdSeconds;
   private final UnaryOperator<List<Mod>> keepingUnbound;
   private final CopiedEntry copy;
   private final MemberChanges members;
@@ -69,6 +71,7 @@ public final class ValuePlan {
       Policy policy) {
     this.held = held;
     this.dn = dn;
+    createdSeconds = given.createdSeconds();
     this.schema = schema;
     Predicate<Attr> covered = attr -> policy.covers(attr.type());
     Namesakes safe = Namesakes.remove(given, held, directory, schema, covered);
@@ -140,6 +143,15 @@ public final class ValuePlan {
   public Write addition(ParsedWrite.Original original, int mostMembers) {
     List<Mod> mods = new ArrayList<>(copy.addition(original).mods());
     mods.removeIf(mod -> goesInSteps(mod.attr()));
+    Attr idleSince = Types.IDLE_SINCE.attr();
+    if (createdSeconds > 0
+        && mods.stream().anyMatch(mod -> mod.attr().type().equals(Types.USER_PASSWORD))
+        && mods.stream().noneMatch(mod -> mod.attr().equals(idleSince))) {
+      // The add is dated now, which would wake a dormant account.
+      mods.add(
+          new Mod(
+              Mod.Kind.ADD, idleSince, List.of(Times.text(1000 * createdSeconds).getBytes(UTF_8))));
+    }
     Map<Long, Dn> names = copy.namesIn(new ParsedWrite.Modify(dn, mods));
     mods.addAll(nextMembers(mostMembers, names));
     return new Write(new ParsedWrite.Add(dn, keepingUnbound.apply(mods), original), names);

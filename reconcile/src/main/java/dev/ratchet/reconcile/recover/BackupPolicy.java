@@ -19,9 +19,11 @@ import java.util.Set;
  * How much of a backup's copy an entry gets.
  *
  * @param named the attributes that the operator asked for, or none for the whole entry
+ * @param options the names as they were given. One with an option leaves the rest of its type.
  * @param doubtful see {@link RenamedAttributes}
  */
-record BackupPolicy(Set<AttributeType> named, Set<AttributeType> doubtful) implements Policy {
+record BackupPolicy(Set<AttributeType> named, Set<Attr> options, Set<AttributeType> doubtful)
+    implements Policy {
   @Override
   public boolean wholeEntries() {
     return named.isEmpty();
@@ -36,7 +38,8 @@ record BackupPolicy(Set<AttributeType> named, Set<AttributeType> doubtful) imple
   @Override
   public boolean overwrites(Attr attr, CopiedEntry copy, Entry held, Rdn name) {
     if (!wholeEntries()) {
-      return true;
+      List<Attr> asked = options.stream().filter(it -> it.type().equals(attr.type())).toList();
+      return asked.isEmpty() || asked.stream().anyMatch(it -> it.selects(attr));
     } else if (held.id() == EntryId.SCHEMA) {
       return attr.type().operational() && attr.type().userModifiable();
     }

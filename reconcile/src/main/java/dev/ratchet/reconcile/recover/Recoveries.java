@@ -39,6 +39,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -214,7 +215,10 @@ public record Recoveries(Directory directory, OperatorWrites writes, BooleanSupp
       // The keys of the password that goes would go on working.
       directory.schema().types().stream().filter(ServiceKeys::follows).forEach(named::add);
     }
-    return new BackupPolicy(named, renamed.doubtful());
+    return new BackupPolicy(
+        named,
+        terms.attributes().stream().map(directory.schema()::attr).collect(Collectors.toSet()),
+        renamed.doubtful());
   }
 
   /** Where a client's write of another product's attribute takes effect. */

@@ -6,14 +6,18 @@ import dev.ratchet.history.ValueChange;
 import dev.ratchet.history.ValueChange.Form;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Types;
+import dev.ratchet.state.change.KeptValues;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +29,18 @@ final class AttributePast {
   /** What one change found of a value, and what it left. Null stands for no value. */
   private record Said(byte[] value, byte @Nullable [] found, byte @Nullable [] left) {}
 
+  /**
+   * What the words do not show.
+   *
+   * @param stored the values that the entry has now
+   * @param absent see {@link AbsentMembers#of}
+   */
+  record Surroundings(
+      Supplier<List<byte[]>> stored, Function<Word, List<byte[]>> absent, boolean mayLackChanges) {}
+
   private final Meanings meanings;
-  private final Function<Word, List<byte[]>> absent;
-  private final boolean mayLackChanges;
+  private final List<Word> words;
+  private final Surroundings surroundings;
   private final Map<Object, Cell> cells = new LinkedHashMap<>();
 
   /** Whether the cells have every value that would be there. */
@@ -50,26 +63,21 @@ final class AttributePast {
   private @Nullable String doubt;
   private @Nullable Event overruledBy;
 
-  private AttributePast(
-      Meanings meanings, Function<Word, List<byte[]>> absent, boolean mayLackChanges) {
-    this.absent = absent;
+  private AttributePast(List<Word> words, Meanings meanings, Surroundings surroundings) {
+    this.words = words;
     this.meanings = meanings;
-    this.mayLackChanges = mayLackChanges;
+    this.surroundings = surroundings;
   }
 
   /** The words come in the order of their changes. Rivals may merge in another, by their edits. */
-  static AttributePast of(
-      List<Word> words,
-      Meanings meanings,
-      Function<Word, List<byte[]>> absent,
-      boolean mayLackChanges) {
-    AttributePast past = new AttributePast(meanings, absent, mayLackChanges);
+  static AttributePast of(List<Word> words, Meanings meanings, Surroundings surroundings) {
+    AttributePast past = new AttributePast(words, meanings, surroundings);
     words.forEach(past::take);
     if (past.hasBreak
         && past.isOrderKnown
         && words.stream().anyMatch(word -> !word.place().equals(word.event().stamp()))) {
-      past = new AttributePast(meanings, absent, mayLackChanges);
       MergeOrder order = new MergeOrder(words, meanings);
+      past = new AttributePast(order.words(), meanings, surroundings);
       for (Word word : order.words()) {
         past.take(word);
         if (word.counts() && order.isPresumed(word)) {
@@ -148,6 +156,17 @@ final class AttributePast {
     return !meanings.areMembers() && change.form() != Form.EDITED && change.form() != Form.RELISTED;
   }
 
+  /** Whether it is a replace that edits only the values that differ, and says which it kept. */
+  private boolean listsAllOfSet(ValueChange change) {
+    return meanings.areMembers()
+        ? change.form() == Form.REPLACED
+        : change.form() == Form.RELISTED && !areKeys() && !change.addedAgain().isEmpty();
+  }
+
+  private boolean areKeys() {
+    return meanings.type().name().equals(KeptValues.KEYS);
+  }
+
   private boolean isStale(ValueChange change, Map<Object, Said> said) {
     if (change.form() == Form.SECRET || change.form() == Form.REPLACED_UNKNOWN) {
       return false;
@@ -169,7 +188,7 @@ final class AttributePast {
       return;
     }
     hasBreak |= isStale;
-    if (isStale && hasBegun && mayLackChanges) {
+    if (isStale && hasBegun && surroundings.mayLackChanges()) {
       doubt = "some of whose changes the history lacks";
     } else if (isStale && !word.counts() && hasRivals && !isOrderKnown) {
       doubt = "whose earlier changes had not seen each other";
@@ -191,11 +210,12 @@ final class AttributePast {
 
   private void byVoid(Word word, Map<Object, Said> said) {
     Form form = word.change().form();
-    if (form == Form.SECRET) {
+    // An undo writes only values that other changes show, so nothing is lost with its own.
+    if (form == Form.SECRET && !word.isOfUndo()) {
       doubt = "whose old values may have been secret";
     } else if (form == Form.REPLACED_UNKNOWN && !isWhole) {
       doubt = "whose old values were too large to keep";
-    } else if (form == Form.REPLACED && meanings.areMembers()) {
+    } else if (listsAllOfSet(word.change())) {
       said.values().removeIf(AttributePast::isKept);
     }
     Stamp stamp = word.event().stamp();
@@ -228,8 +248,8 @@ final class AttributePast {
       isWhole = change.form() != Form.SECRET;
       isWiped |= change.form() == Form.REPLACED_UNKNOWN;
       doubt = null;
-    } else if (change.form() == Form.REPLACED) {
-      // It has had its say on each member that it did not edit, if it saw that member as it was.
+    } else if (listsAllOfSet(change)) {
+      // It has had its say on each value that it did not edit, if it saw that value as it was.
       write(
           said,
           true,
@@ -251,7 +271,8 @@ final class AttributePast {
         afterUnlisted(set);
       }
     }
-    for (byte[] member : AbsentMembers.isReplace(change) ? absent.apply(word) : List.<byte[]>of()) {
+    for (byte[] member :
+        AbsentMembers.isReplace(change) ? surroundings.absent().apply(word) : List.<byte[]>of()) {
       if (meanings.of(member) instanceof Object meaning && !said.containsKey(meaning)) {
         cells
             .computeIfAbsent(meaning, _ -> new Cell(meaning, member, true, true))
@@ -264,7 +285,7 @@ final class AttributePast {
   /** The history does not say which values such a replace kept. No key comes back past one. */
   private void afterUnlisted(BiConsumer<Cell, byte @Nullable []> set) {
     for (Cell cell : cells.values()) {
-      if (cell.differs() && meanings.areMembers()) {
+      if (cell.differs() && !areKeys()) {
         doubt = "which has since been replaced by a list that was too long to keep";
       } else if (cell.differs() && cell.isWanted) {
         set.accept(cell, null);
@@ -290,7 +311,7 @@ final class AttributePast {
   /** Many clients replace an only value by deleting it and adding another. */
   private boolean corrects(Word word) {
     ValueChange change = word.change();
-    return isWhole
+    return !meanings.areMembers()
         && word.event().kind() == Event.Kind.MODIFY
         && change.before().size() == 1
         && !change.after().isEmpty()
@@ -298,7 +319,20 @@ final class AttributePast {
         && there.size() == 1
         && there.getFirst().differs()
         && there.getFirst().meaning.equals(meanings.of(change.before().getFirst()))
-        && cells.values().stream().filter(cell -> cell.isWanted).count() == 1;
+        && (isWhole || isOnly(word));
+  }
+
+  /** Whether no value was there that only a later change, or the entry itself, shows. */
+  private boolean isOnly(Word correction) {
+    Set<Object> known = new HashSet<>(cells.keySet());
+    for (Word word : words.stream().dropWhile(it -> !it.equals(correction)).toList()) {
+      for (Map.Entry<Object, Said> said : saidBy(word.change()).entrySet()) {
+        if (known.add(said.getKey()) && said.getValue().found != null) {
+          return false;
+        }
+      }
+    }
+    return surroundings.stored().get().stream().map(meanings::of).allMatch(known::contains);
   }
 
   /** A reset or an unlock ends a lockout, and would have left a permanent lock that it found. */

@@ -10,6 +10,8 @@ import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.security.policy.Configuration;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.Ids;
 import dev.ratchet.write.request.JointPart;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -53,10 +55,11 @@ public final class AuthorUndo {
       OperatorWrites writes,
       BooleanSupplier hearsEverySite) {
     Undeletes.requireSettledBin(directory);
+    long sinceMillis = EventText.millis(request.since(), Long.MAX_VALUE);
     span =
         new UndoSpan(
-            new EventText(directory).author(request.by()),
-            EventText.millis(request.since(), Long.MAX_VALUE),
+            new EventText(directory).author(request.by(), sinceMillis),
+            sinceMillis,
             EventText.millis(request.until(), Long.MAX_VALUE));
     if (span.sinceMillis() >= span.untilMillis()) {
       throw new IllegalArgumentException("--since must be given, and lie before --until");
@@ -140,19 +143,42 @@ public final class AuthorUndo {
     return run;
   }
 
-  /** The groups of undeleted entries come first, since those may have to leave them. */
+  /**
+   * Definitions come back before all else, and go last. The groups of undeleted entries come early,
+   * since those may have to leave them.
+   */
   private void goThrough(LongPredicate isDue, UndoRun run, Report report) {
     PlaceUndo places = new PlaceUndo(run, report);
+    long[] entries = run.scope().entries();
+    boolean hasDefinitions = Ids.contains(entries, EntryId.SCHEMA);
+    if (hasDefinitions && !run.dryRun()) {
+      giveValues(EntryId.SCHEMA, run, places, edits -> DefinitionUndo.keepAll(edits, directory))
+          .stream()
+          .filter(line -> line.kind() == Undoing.Kind.UNDONE)
+          .forEach(report.listener());
+    }
     places.carryOut(isDue);
-    long[] due = LongStream.of(run.scope().entries()).filter(isDue.and(places::isOpen)).toArray();
+    long[] due =
+        LongStream.of(run.scope().entries())
+            .filter(id -> id != EntryId.SCHEMA && isDue.test(id) && places.isOpen(id))
+            .toArray();
     LongPredicate isFirst = run.scope()::isGroupOfDeleted;
     report.inWaves(
         "Gone through the values of",
         LongStream.concat(
                 LongStream.of(due).filter(isFirst), LongStream.of(due).filter(isFirst.negate()))
             .toArray(),
-        id -> giveValues(id, run, places),
+        id -> giveValues(id, run, places, _ -> {}),
         lines -> lines.forEach(report.listener()));
+    if (hasDefinitions) {
+      LongPredicate counts = id -> !run.dryRun() || !Ids.contains(entries, id);
+      giveValues(
+              EntryId.SCHEMA,
+              run,
+              places,
+              edits -> DefinitionUndo.keepNeeded(edits, directory, counts))
+          .forEach(report.listener());
+    }
   }
 
   private boolean changesWhatIsVoid(Event event) {
@@ -177,7 +203,8 @@ public final class AuthorUndo {
     return attributes;
   }
 
-  private List<Line> giveValues(long id, UndoRun run, PlaceUndo places) {
+  private List<Line> giveValues(
+      long id, UndoRun run, PlaceUndo places, Consumer<EntryEdits> narrowing) {
     List<Line> lines = new ArrayList<>(1);
     BiConsumer<Undoing.Kind, String> say =
         (kind, text) -> lines.add(new Line(kind, places.dnOf(id).toString(), text));
@@ -190,9 +217,16 @@ public final class AuthorUndo {
                 && isDeletedByOthers(subject)) {
               say.accept(Undoing.Kind.LEFT, "left it, since someone else has deleted it");
             }
+            for (String place : run.scope().names.boundValues(subject)) {
+              say.accept(
+                  Undoing.Kind.PROBLEM,
+                  "the %s waited for the name that the author gave it, and has ended with it; add that value again"
+                      .formatted(place));
+            }
             return;
           }
           EntryEdits edits = planValues(subject, run, places);
+          narrowing.accept(edits);
           run.edit(subject, edits);
           Stream.of(edits.description(places.written(id)))
               .filter(text -> !text.isEmpty())
@@ -231,6 +265,12 @@ public final class AuthorUndo {
     if (subject.fate() == JointPart.Fate.GOES
         && places.whyNotDeleted(subject) instanceof String why) {
       edits.problems.add("not deleted: " + why);
+    } else if (subject.fate() != JointPart.Fate.GOES) {
+      for (String place : run.scope().names.boundValues(subject)) {
+        edits.problems.add(
+            "the %s names it only since it waited for the name that the author gave; delete that value"
+                .formatted(place));
+      }
     }
     return edits;
   }

@@ -1,6 +1,7 @@
 package dev.ratchet.reconcile.undo;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.history.ValueChange.Form;
@@ -37,6 +38,8 @@ final class EntryPast {
 
   private final Map<String, AttributePast> attributes = new HashMap<>();
   private final Set<Long> versions = new HashSet<>(0);
+  private final Entry entry;
+  private final boolean isLoser;
   private final Directory directory;
   private final Lapses lapses;
   private final Set<Event> concerned = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -50,12 +53,14 @@ final class EntryPast {
   private @Nullable Event renamedBy;
   private final Set<Stamp> voidReturns = new HashSet<>(0);
 
-  EntryPast(long entry, EntryEvents events, UndoScope scope, Directory directory) {
+  EntryPast(Entry entry, EntryEvents events, UndoScope scope, Directory directory) {
     this.events = events;
     this.directory = directory;
     lapses = new Lapses(directory);
-    absent = scope.absent.of(entry);
-    life = new Life(events, scope.uses.lastOf(entry));
+    absent = scope.absent.of(entry.id());
+    this.entry = entry;
+    isLoser = scope.losers.contains(entry.id());
+    life = new Life(events, scope.uses.lastOf(entry.id()));
     for (Event event : events.all()) {
       if (event.kind() != Event.Kind.MEMBERSHIP && scope.concerns(event, events.isVoid(event))) {
         concerned.add(event);
@@ -168,6 +173,10 @@ final class EntryPast {
     return new Meanings(directory.schema().attr(attribute).type(), directory);
   }
 
+  boolean isConcerned(Event event) {
+    return concerned.contains(event);
+  }
+
   boolean isConcerned() {
     return !concerned.isEmpty();
   }
@@ -185,8 +194,10 @@ final class EntryPast {
                 AttributePast.of(
                     all,
                     meanings(attribute),
-                    absent,
-                    events.mayLackChangesAfter(all.getFirst().event())))
+                    new AttributePast.Surroundings(
+                        () -> Subject.stored(entry, directory.schema().attr(attribute)),
+                        absent,
+                        events.mayLackChangesAfter(all.getFirst().event()))))
         : null;
   }
 
@@ -203,9 +214,12 @@ final class EntryPast {
     return isNameDue && isNameConcerned ? name : null;
   }
 
-  /** Whether that claim of a name is an undelete's that only made up for a void delete. */
-  boolean isVoidReturn(Stamp claim) {
-    return voidReturns.contains(claim) && life.keptFor() == null;
+  /**
+   * Whether only a void change can have cost it its present name: a rival's claim, or an undelete
+   * that made up for a void delete.
+   */
+  boolean deservesItsName() {
+    return isLoser || (voidReturns.contains(entry.state().nameStamp()) && life.keptFor() == null);
   }
 
   /** The last rename by which someone wrote over a void one. */

@@ -221,11 +221,16 @@ final class PlaceUndo {
 
   /** Null if it may be. A delete would beat whatever has been saved in the entry unseen. */
   @Nullable String whyNotDeleted(Subject subject) {
-    return !run.sites().wereHeard()
-        ? "a site that is out of reach may have changed it"
-        : subject.past().life.isDoubtful()
-            ? "a change that the history lacks may have used it"
-            : null;
+    if (!run.sites().wereHeard()) {
+      return "a site that is out of reach may have changed it";
+    } else if (subject.past().life.isDoubtful()) {
+      return "a change that the history lacks may have used it";
+    }
+    List<String> waited = run.scope().names.boundValues(subject);
+    return waited.isEmpty()
+        ? null
+        : "older values that waited for its name would go with it; delete them, and run this again: "
+            + String.join("; ", waited);
   }
 
   private static Function<List<Mod>, @Nullable String> schemaCheck(
@@ -274,7 +279,7 @@ final class PlaceUndo {
     Map<Long, Dn> names = new HashMap<>();
     for (long id : group) {
       EntryStep step = Objects.requireNonNull(plan.stepOf(id));
-      Planned now = partOf(run.read(id));
+      Planned now = partOf(withoutWayIn(run.read(id), step));
       if (now == null
           ? step.moves()
           : now.part.fate() != step.fate() || !Objects.equals(now.part.name(), step.name())) {
@@ -309,6 +314,16 @@ final class PlaceUndo {
       }
     }
     return group;
+  }
+
+  /** An added entry loses its passwords and keys first, since an undelete would bring them back. */
+  private Subject withoutWayIn(Subject subject, EntryStep step) throws LDAPException {
+    if (step.fate() != JointPart.Fate.GOES || !subject.past().life.isAdded()) {
+      return subject;
+    }
+    EntryEdits edits = new ValueUndo(subject, run, this::isLive).edits;
+    run.edit(subject, edits);
+    return edits.mods.isEmpty() ? subject : run.read(step.id());
   }
 
   /** A value that names an entry lies in another, so no condition on the delete can cover it. */

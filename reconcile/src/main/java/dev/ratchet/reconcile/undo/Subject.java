@@ -42,7 +42,7 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past, Joint
     }
     EntryEvents events =
         new EventReader(history, entry.id(), directory, scope.voids, scope.sinceMillis).read();
-    EntryPast past = new EntryPast(entry.id(), events, scope, directory);
+    EntryPast past = new EntryPast(entry, events, scope, directory);
     // Only for a birth that the scope knows has anyone looked for uses.
     boolean turns =
         scope.decidesLifeOf(entry.id())
@@ -100,9 +100,7 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past, Joint
   /** The name that it is to be given, or null for none. A conflict may have taken its own. */
   @Nullable Name newName() {
     Name former =
-        past.formerName() == null && past.isVoidReturn(entry.state().nameStamp())
-            ? entry.name()
-            : past.formerName();
+        past.formerName() == null && past.deservesItsName() ? entry.name() : past.formerName();
     return switch (fate) {
       case GOES -> null;
       case RETURNS -> former == null || entry.marked() ? entry.name() : former;
@@ -113,17 +111,21 @@ record Subject(Entry entry, @Nullable Tombstone tombstone, EntryPast past, Joint
 
   /** Its values, in the form in which the history has them. */
   List<byte[]> stored(Attr attr) {
+    return stored(entry, attr);
+  }
+
+  static List<byte[]> stored(Entry entry, Attr attr) {
     return attr.type().equals(Types.MEMBER_END) || Bars.mayRestOnCopy(attr)
         ? entry.values(attr)
-        : underAnyName(attr).flatMap(state -> state.values().stream()).toList();
+        : underAnyName(entry, attr).flatMap(state -> state.values().stream()).toList();
   }
 
   long version(Attr attr) {
-    return underAnyName(attr).mapToLong(AttributeState::version).max().orElse(0);
+    return underAnyName(entry, attr).mapToLong(AttributeState::version).max().orElse(0);
   }
 
   /** A record keeps values under what was then their type's first name. */
-  private Stream<AttributeState> underAnyName(Attr attr) {
+  private static Stream<AttributeState> underAnyName(Entry entry, Attr attr) {
     return entry.state().attributes().stream()
         .filter(state -> entry.schema().attr(state.name()).equals(attr));
   }

@@ -23,18 +23,19 @@ record UidTakers(UndoRun run, LongPredicate isLive) {
     EntryEvents events =
         new EventReader(run.history(), holder, run.directory(), run.scope().voids, 0)
             .outline(attr.name());
+    Boolean wouldHave = null;
     for (Event event : events.all()) {
       for (ValueChange change : event.values()) {
-        if (!change.attribute().equals(attr.name())
-            || event.stamp().timeMillis() < removal.timeMillis()) {
+        boolean found = ValueList.indexOf(attr, change.before(), uid) >= 0;
+        boolean left = ValueList.indexOf(attr, change.after(), uid) >= 0;
+        if (!change.attribute().equals(attr.name()) || !(found || left)) {
           continue;
         }
-        if (ValueList.indexOf(attr, change.before(), uid) >= 0) {
-          return false;
-        } else if (ValueList.indexOf(attr, change.after(), uid) >= 0
-            // What a void change gave an older entry goes with this undo.
-            && (event.kind() == Event.Kind.ADD || !events.isVoid(event))) {
-          return true;
+        boolean had = wouldHave == null ? found : wouldHave;
+        // What a void change gave an older entry goes with this undo.
+        wouldHave = (event.kind() == Event.Kind.ADD || !events.isVoid(event)) ? left : had;
+        if (event.stamp().timeMillis() >= removal.timeMillis() && (had || wouldHave)) {
+          return !had;
         }
       }
     }

@@ -27,6 +27,7 @@ final class UndoScope {
   final VoidChanges voids;
   final EntryUses uses;
   final AbsentMembers absent;
+  final TakenNames names;
 
   /** What it has found that no entry's line can say. */
   final Set<String> problems = new LinkedHashSet<>();
@@ -43,6 +44,9 @@ final class UndoScope {
 
   /** The entries that it may delete or undelete. */
   private final Set<Long> lives = new HashSet<>();
+
+  /** The entries that have lost their names to void changes. */
+  final Set<Long> losers;
 
   /** The groups of those that it may undelete. */
   private final Set<Long> groups = new HashSet<>();
@@ -72,11 +76,13 @@ final class UndoScope {
     spans = voids.reachedFrom(undone);
     sinceMillis = spans.stream().mapToLong(UndoSpan::sinceMillis).min().orElseThrow();
     uses = new EntryUses(directory, history, voids, sinceMillis);
+    names = new TakenNames(directory);
     absent = new AbsentMembers(directory, history, voids);
     others = voids.inForce().stream().filter(span -> !spans.contains(span)).toList();
     Ids earlierEntries = new Ids();
     forEachOfOthers(event -> {
       uses.noteVoid(event);
+      names.noteValues(event);
       if (event.kind() == Event.Kind.DELETE) {
         var _ = absent.noteVoidDelete(event.entry());
       }
@@ -96,6 +102,9 @@ final class UndoScope {
                 }
               });
     }
+    losers = names.losers();
+    losers.forEach(entries::add);
+    losers.forEach(bearingOnOthers::add);
     followLives();
     lives.forEach(this::findUsesFor);
     if (bearingOnOthers.size() > 0) {
@@ -154,6 +163,8 @@ final class UndoScope {
     note(event);
     if (voids.test(event)) {
       uses.noteVoid(event);
+      names.noteValues(event);
+      names.noteClaim(event);
     }
     if (Life.isOf(event)) {
       lives.add(event.entry());

@@ -18,6 +18,7 @@ import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Types;
 import dev.ratchet.schema.View;
 import dev.ratchet.state.MemberEnd;
+import dev.ratchet.state.change.KeptValues;
 import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Name;
 import dev.ratchet.write.request.Mod;
@@ -78,7 +79,7 @@ final class ValueUndo {
       new SecretUndo(subject, edits, attr, words).plan(run.scope().sinceMillis);
     } else if (MemberKind.of(attr.name()) == null
         && attr.type().userModifiable()
-        && !subject.past().life.isAdded()
+        && (!subject.past().life.isAdded() || attr.name().equals(KeptValues.KEYS))
         && subject.past().attribute(attr.name()) instanceof AttributePast past) {
       if (past.doubt() instanceof String doubt) {
         edits.doubt(attr, doubt);

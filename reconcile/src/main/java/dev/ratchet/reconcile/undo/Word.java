@@ -3,6 +3,7 @@ package dev.ratchet.reconcile.undo;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.state.change.KeptValues;
 import dev.ratchet.state.change.Name;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 record Word(
     Event event, ValueChange change, boolean isVoid, boolean isConcerned, @Nullable Name givenUp) {
-  /** An add is what its entry's values go back to, if the entry stays at all. */
+  /** An add is what its entry's values go back to, if it stays at all, but for its keys. */
   boolean counts() {
-    return !isVoid || event.kind() == Event.Kind.ADD;
+    return !isVoid
+        || (event.kind() == Event.Kind.ADD && !change.attribute().equals(KeptValues.KEYS));
   }
 
   boolean isOfUndo() {

@@ -87,7 +87,7 @@ public final class CopiedEntry {
     List<byte[]> values = new ArrayList<>();
     for (String value : given.base64()) {
       values.add(
-          attr.equals(BoundUrls.ATTR) && given.waiting().get(value) instanceof String form
+          attr.equals(BoundUrls.ATTR) && given.waitingFormOf(value) instanceof String form
               ? new BoundUrls(new EntryFinder(directory.published()))
                   .shown(Base64.getDecoder().decode(form), () -> 0)
               : Base64.getDecoder().decode(value));

@@ -93,6 +93,17 @@ class RecoveryTest extends RecoveryFixture {
   }
 
   @Test
+  void anAttributeThatIsNamedWithAnOptionLeavesItsOtherValues() throws Exception {
+    String titles = "replace: title|title: %s|-|replace: title;lang-de|title;lang-de: %s";
+    save(east, modify(BOB, titles.formatted("Nurse", "Pfleger")));
+    backUp();
+    save(east, modify(BOB, titles.formatted("Matron", "Falsch")));
+    assertThat(run(false, List.of("title;lang-de"), BOB))
+        .containsExactly(BOB + ": set title;lang-de");
+    assertThat(east.values(BOB, "title")).contains("Matron").doesNotContain("Nurse");
+  }
+
+  @Test
   void aDeletedMemberKeepsItsEnd() throws Exception {
     backUp();
     nurseForAnHour(BOB);
@@ -155,7 +166,7 @@ class RecoveryTest extends RecoveryFixture {
             List.of(),
             east.directory,
             east.directory.schema(),
-            new BackupPolicy(Set.of(), Set.of()));
+            new BackupPolicy(Set.of(), Set.of(), Set.of()));
     for (int step = 0; step < 2; step++) {
       List<Mod> mods = plan.nextEdit(1).update().mods();
       Entry member = east.entry(new String(mods.getFirst().values().getFirst(), UTF_8));
@@ -223,6 +234,20 @@ class RecoveryTest extends RecoveryFixture {
     for (String name : List.of("nsAccountLock", "pwdEndTime", "userPassword")) {
       assertThat(east.values(BOB, name)).isEqualTo(backup.values(BOB, name));
     }
+  }
+
+  @Test
+  void aDormantAccountThatIsAddedAgainStaysBarred() throws Exception {
+    String dee = "uid=dee,o=h";
+    asOperator(WritableStore.person(dee));
+    asOperator("dn: cn=password-policy,cn=config|objectClass: ratchetPolicy|ratchetMaxIdle: 3600");
+    passOnBoth(200_000_000);
+    backUp();
+    save(east, delete(dee));
+    forget(backup.entry(dee).uuid());
+    assertThat(recover(dee)).containsExactly(dee + ": added again");
+    assertThat(security.bind(dee, "pw".getBytes(UTF_8), "127.0.0.1").join().code())
+        .isEqualTo(ResultCode.INVALID_CREDENTIALS);
   }
 
   @Test

@@ -233,4 +233,20 @@ class AddedEntryUndoTest extends UndoFixture {
     as(admin, modify(NURSES, "add: ratchetMemberEnd|ratchetMemberEnd: 20990101000000Z " + EVE));
     assertThat(undo()).anyMatch(line -> line.startsWith("LEFT " + EVE + ": kept the entry"));
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theJobsPasswordAndKeyNeverWorkAgain(boolean isKept) {
+    as(job, person(EVE) + "|objectClass: ldapPublicKey|sshPublicKey: jobs");
+    long id = east.entry(EVE).id();
+    if (isKept) {
+      as(admin, modify(EVE, "add: sshPublicKey|sshPublicKey: own"));
+    }
+    assertThat(undo()).noneMatch(line -> line.startsWith("PROBLEM"));
+    if (!isKept) {
+      undeleteEve(admin, id);
+    }
+    assertThat(signsIn(EVE, "pw")).isFalse();
+    assertThat(east.values(EVE, "sshPublicKey")).isEqualTo(isKept ? List.of("own") : List.of());
+  }
 }

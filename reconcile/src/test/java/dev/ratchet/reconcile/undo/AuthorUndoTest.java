@@ -5,8 +5,10 @@ import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.write.fixture.WritableStore.delete;
 import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.person;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.history.AuthorFilter;
 import dev.ratchet.history.EventText;
@@ -92,5 +94,15 @@ class AuthorUndoTest extends UndoFixture {
     }
 
     assertThat(shown(east)).isEqualTo(before);
+  }
+
+  @Test
+  void aNameThatTwoAccountsHaveHadIsRefused() {
+    String uuid = east.entry(JOB).uuid().toString();
+    as(job, modify(ANN, "replace: sn|sn: Bad"));
+    as(admin, delete(JOB), person(JOB));
+    assertThatThrownBy(this::undo).hasMessageContaining(uuid);
+    undone = uuid;
+    assertThat(undo()).containsExactly("UNDONE " + ANN + ": set sn");
   }
 }

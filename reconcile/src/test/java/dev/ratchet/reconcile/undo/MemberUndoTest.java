@@ -240,4 +240,19 @@ class MemberUndoTest extends UndoFixture {
     undo();
     assertThat(east.values(GROUP, "member")).containsExactlyInAnyOrder(ANN, DEE);
   }
+
+  @Test
+  void anAccountThatSomeoneHasRenamedBackGetsItsPosixGroup() {
+    as(
+        admin,
+        person(DEE),
+        "dn: " + GROUP + "|objectClass: posixGroup|gidNumber: 10|memberUid: dee");
+    as(
+        job,
+        rename(DEE, "uid=di", null),
+        modify(GROUP, "delete: memberUid|memberUid: dee|-|add: memberUid|memberUid: di"));
+    as(admin, rename("uid=di,o=h", "uid=dee", null));
+    undo();
+    assertThat(east.values(GROUP, "memberUid")).containsExactly("dee");
+  }
 }

@@ -17,6 +17,8 @@ import dev.ratchet.write.request.WriteOptions;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An undo keeps what others have written, whenever that arrives. */
 class OthersChangesUndoTest extends UndoFixture {
@@ -159,5 +161,38 @@ class OthersChangesUndoTest extends UndoFixture {
     as(admin, modify(NURSES, "add: member|member: " + dee));
     assertThat(undo()).hasSize(2).contains("UNDONE " + dee + ": voided userPassword");
     assertThat(east.values(dee, "sn")).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"replace: %1$s", "delete: %1$s|%1$s: one|%1$s: two|-|add: %1$s"})
+  void aCorrectionOfTheJobsOnlyValueEndsAllOldOnes(String edit) {
+    as(admin, modify(ANN, "add: title|title: one|title: two"));
+    as(job, modify(ANN, edit.formatted("title") + "|title: bad"));
+    as(admin, modify(ANN, "delete: title|title: bad|-|add: title|title: good"));
+    undo();
+    assertThat(east.values(ANN, "title")).containsExactly("good");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLaterReplaceOfTheClassesHasTheLastWord(boolean hasSeenTheJob) {
+    as(admin, modify(ANN, "add: objectClass|objectClass: shadowAccount"));
+    exchange();
+    as(
+        job,
+        modify(
+            ANN,
+            "delete: objectClass|objectClass: shadowAccount|-|add: objectClass|objectClass: extensibleObject"));
+    List<String> classes = (hasSeenTheJob ? east : west).values(ANN, "objectClass");
+    String replace =
+        modify(ANN, "replace: objectClass|objectClass: " + String.join("|objectClass: ", classes));
+    if (hasSeenTheJob) {
+      as(admin, replace);
+    } else {
+      asAdminInWest(replace);
+      exchange();
+    }
+    assertThat(undo()).noneMatch(line -> line.startsWith("PROBLEM"));
+    assertThat(east.values(ANN, "objectClass")).containsExactlyInAnyOrderElementsOf(classes);
   }
 }

@@ -28,12 +28,17 @@ final class RandomRequests {
 
   private final Random random;
   private final int spread;
-  private final boolean mayBePermissive;
+  private final boolean isNewest;
   private final Set<Long> known = new LinkedHashSet<>();
 
-  /** Each name, number and unique value is one of about {@code spread}. */
-  RandomRequests(Random random, int spread, boolean mayBePermissive) {
-    this.mayBePermissive = mayBePermissive;
+  /**
+   * Each name, number and unique value is one of about {@code spread}.
+   *
+   * @param isNewest false for an older format, which records neither a write that changes nothing
+   *     nor a replace of classes
+   */
+  RandomRequests(Random random, int spread, boolean isNewest) {
+    this.isNewest = isNewest;
     this.random = random;
     this.spread = spread;
   }
@@ -53,7 +58,8 @@ final class RandomRequests {
     all.forEach(entry -> known.add(entry.id()));
     Entry place = all.isEmpty() || random.nextBoolean() ? store.entry("o=h") : any(all);
     String rdn = "uid=n" + random.nextInt(spread);
-    int kind = all.isEmpty() ? 0 : inCut ? 10 + random.nextInt(8) : random.nextInt(21);
+    int kind =
+        all.isEmpty() ? 0 : inCut ? 10 + random.nextInt(8) : random.nextInt(isNewest ? 25 : 23);
     if (kind < 3) {
       return add(store, rdn + "," + place, all, send);
     }
@@ -80,10 +86,9 @@ final class RandomRequests {
           : null;
     }
     Request.Edit edit = edit(store, kind, one, all, inCut);
-    String ldif =
-        modify(one(store, edit), edit.kind() + ": " + edit.attribute() + lines(store, edit));
+    String ldif = modify(one(store, edit), modification(store, edit));
     WriteOptions options =
-        new WriteOptions(null, false, false, random.nextBoolean() && mayBePermissive, false);
+        new WriteOptions(null, false, false, random.nextBoolean() && isNewest, false);
     if (!inCut && random.nextInt(4) == 0) {
       // A conditional write's edits may have stamps of their own.
       String value = Request.Edit.namesEntries(edit.attribute()) ? "o=h" : "1";
@@ -96,6 +101,16 @@ final class RandomRequests {
     return send.test(store.parse(ldif), options) ? edit : null;
   }
 
+  private static String modification(WritableStore store, Request.Edit edit) {
+    return edit.corrects()
+        ? edit.asCorrection()
+        : edit.kind()
+            + ": "
+            + edit.attribute()
+            + lines(store, edit)
+            + edit.otherClasses(store.values(one(store, edit), "objectClass"));
+  }
+
   private static String one(WritableStore store, Request.Edit edit) {
     return store.directory.get(edit.entry()).toString();
   }
@@ -103,8 +118,13 @@ final class RandomRequests {
   private Request.Edit edit(
       WritableStore store, int kind, Entry one, List<Entry> all, boolean inCut) {
     String how = any(KINDS);
-    if (kind < 13) {
-
+    List<String> descriptions = store.values(one, "description");
+    if (kind > 22) {
+      return edit(one, how, "objectClass", any(Request.Edit.CLASSES));
+    } else if (kind > 20 && descriptions.size() == 1) {
+      List<String> swapped = List.of(descriptions.getFirst(), "c" + random.nextInt(1000));
+      return new Request.Edit(one.id(), "correct", "description", swapped, Set.of());
+    } else if (kind < 13 || kind > 20) {
       return edit(one, how, "description", any(List.of("d", "D")) + random.nextInt(3));
     } else if (kind < 15) {
       return edit(one, how, "manager", "" + any(all).id());

@@ -2,6 +2,7 @@ package dev.ratchet.reconcile.undo;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A saved request of a random history. Entries go by their IDs in the first directory. */
@@ -41,6 +42,28 @@ sealed interface Request {
    */
   record Edit(long entry, String kind, String attribute, List<String> values, Set<Long> hidden)
       implements Request {
+    /** The only classes that requests add and remove. */
+    static final List<String> CLASSES = List.of("labeledURIObject", "pkiUser");
+
+    /** Whether it deletes its first value, which is the entry's only one, and adds its second. */
+    boolean corrects() {
+      return kind.equals("correct");
+    }
+
+    String asCorrection() {
+      return "delete: %1$s|%1$s: %2$s|-|add: %1$s|%1$s: %3$s"
+          .formatted(attribute, values.getFirst(), values.getLast());
+    }
+
+    /** The lines by which a replace of classes keeps the rest. */
+    String otherClasses(List<String> held) {
+      return held.stream()
+          .filter(name ->
+              attribute.equals("objectClass") && kind.equals("replace") && !CLASSES.contains(name))
+          .map(name -> "|objectClass: " + name)
+          .collect(Collectors.joining());
+    }
+
     static boolean namesEntries(String attribute) {
       return attribute.equals("member") || attribute.equals("manager");
     }

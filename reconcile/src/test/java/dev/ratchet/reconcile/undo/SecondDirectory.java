@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  */
 final class SecondDirectory {
   static final List<String> ATTRIBUTES =
-      List.of("uid", "ou", "uidNumber", "mail", "description", "manager", "member");
+      List.of("uid", "ou", "uidNumber", "mail", "description", "manager", "member", "objectClass");
   private static final WriteOptions PERMISSIVE = new WriteOptions(null, false, false, true, false);
 
   /** What is compared of an entry. Values that name entries are their IDs. */
@@ -69,6 +69,7 @@ final class SecondDirectory {
       values.put(
           name,
           store.values(entry, name).stream()
+              .filter(value -> !name.equals("objectClass") || Request.Edit.CLASSES.contains(value))
               .map(value -> Request.Edit.namesEntries(name) ? "" + idOf.apply(value) : value)
               .sorted()
               .toList());
@@ -170,6 +171,13 @@ final class SecondDirectory {
   }
 
   private String modification(Request.Edit edit) {
+    if (edit.corrects()) {
+      // To swap an only value that a void request gave is to replace the attribute.
+      return store.values(dn(edit.entry()), edit.attribute()).stream()
+              .anyMatch(edit.values().getFirst()::equalsIgnoreCase)
+          ? edit.asCorrection()
+          : "replace: %1$s|%1$s: %2$s".formatted(edit.attribute(), edit.values().getLast());
+    }
     List<String> values = new ArrayList<>(edit.values());
     store.values(dn(edit.entry()), "member").stream()
         .map(this::idOf)
@@ -179,7 +187,11 @@ final class SecondDirectory {
         .map(value ->
             Request.Edit.namesEntries(edit.attribute()) ? dn(Long.parseLong(value)) : value)
         .map(value -> "|" + edit.attribute() + ": " + value)
-        .collect(Collectors.joining("", edit.kind() + ": " + edit.attribute(), ""));
+        .collect(
+            Collectors.joining(
+                "",
+                edit.kind() + ": " + edit.attribute(),
+                edit.otherClasses(store.values(dn(edit.entry()), "objectClass"))));
   }
 
   private String dn(long id) {

@@ -50,6 +50,10 @@ class UndoModelTest extends UndoFixture {
     TWO_UNDOS,
     UNDONE_UNDO,
     RACE,
+    /** The racer is in another site, whose writes cross the undo's. */
+    FAR_RACE,
+    /** The second undo runs between two steps of the first. */
+    TWO_AT_ONCE,
     KILL,
     /** The changes were recorded under format 5, which has no event of one that changes nothing. */
     UPGRADE,
@@ -71,6 +75,7 @@ class UndoModelTest extends UndoFixture {
   private String unique;
   private boolean hasListed;
   private int comparisons;
+  private int comparedUpTo = Integer.MAX_VALUE;
   @AutoClose private WritableStore second;
   @AutoClose private Security far;
 
@@ -207,12 +212,22 @@ class UndoModelTest extends UndoFixture {
       }
     }
     int before = requests.size();
-    List<Undoing.Line> lines = carryOut(span, () -> play(story == Story.RACE ? 1 : 0, ADMIN));
+    List<Undoing.Line> lines =
+        switch (story) {
+          case FAR_RACE -> carryOutBesideWest(span);
+          case TWO_AT_ONCE ->
+              carryOutBeside(span, new Span(OTHER_JOB, span.since, span.fromMillis));
+          default -> carryOut(span, () -> play(story == Story.RACE ? 1 : 0, ADMIN));
+        };
     if (span.author().equals(OPERATOR)) {
       marks.clear();
     }
-    // What an earlier undo had to leave may be possible now, and takes another run of that.
-    for (int pass = 0; pass < (hasListed ? 2 : 0); pass++) {
+    // What an earlier undo had to leave may be possible now, and takes another run of that. So
+    // does an entry that someone has undeleted since.
+    boolean hasUndeleted =
+        IntStream.range(comparedUpTo, before)
+            .anyMatch(at -> requests.get(at) instanceof Request.Undelete && !isVoid(at));
+    for (int pass = 0; pass < (hasListed || hasUndeleted ? 2 : 0); pass++) {
       lines = new ArrayList<>(carryOut(span, () -> {}));
       for (Span earlier : marks) {
         lines.addAll(carryOut(earlier, () -> {}));
@@ -226,8 +241,9 @@ class UndoModelTest extends UndoFixture {
     hasListed |= !problems.isEmpty();
     SecondDirectory model =
         new SecondDirectory(second, "m" + comparisons++, requests, this::isVoid);
+    comparedUpTo = requests.size();
     String told = told(lines);
-    if (story == Story.RACE) {
+    if (story == Story.RACE || story == Story.FAR_RACE) {
       // An undelete brings back what the undo had to leave in a deleted entry.
       IntStream.range(before, requests.size())
           .filter(at -> requests.get(at) instanceof Request.Undelete && !isVoid(at))
@@ -240,9 +256,39 @@ class UndoModelTest extends UndoFixture {
           .forEach(excused::add);
     }
     assertThat(unlistedDifferences(model.shown(), problems)).as(told).isEmpty();
-    if (!Set.of(Story.GAP, Story.RACE, Story.UPGRADE).contains(story) && model.isPossible(unique)) {
+    if (!Set.of(Story.GAP, Story.RACE, Story.FAR_RACE, Story.TWO_AT_ONCE, Story.UPGRADE)
+            .contains(story)
+        && model.isPossible(unique)) {
       assertThat(problems).as(told).isEmpty();
     }
+  }
+
+  /** West hears nothing until the undo asks it. */
+  private List<Undoing.Line> carryOutBesideWest(Span span) {
+    exchange();
+    int[] left = {8};
+    beforeHearing = this::exchange;
+    return carryOut(
+        span,
+        () -> {
+          if (left[0]-- > 0) {
+            send(west, ADMIN, true);
+          }
+        });
+  }
+
+  private List<Undoing.Line> carryOutBeside(Span span, Span other) {
+    List<Undoing.Line> lines = new ArrayList<>();
+    int[] steps = {random.nextInt(3)};
+    Runnable between =
+        () -> {
+          if (steps[0]-- == 0) {
+            lines.addAll(carryOut(other, () -> {}));
+            marks.add(other);
+          }
+        };
+    lines.addAll(carryOut(span, between));
+    return lines;
   }
 
   private String told(List<Undoing.Line> lines) {

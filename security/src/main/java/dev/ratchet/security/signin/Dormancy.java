@@ -25,11 +25,18 @@ final class Dormancy {
   private static long lastActive(Entry account, Configuration configuration) {
     return LongStream.of(
             configuration.idleCountsFrom(account),
-            account.row().createdSeconds() * 1000,
+            firstAdded(account),
             time(account, Types.LAST_SIGN_IN.attr()),
             new PasswordAges(account).newestSetAt(configuration))
         .max()
         .orElseThrow();
+  }
+
+  /** An account that was added again from a backup keeps that time in ratchetIdleSince. */
+  private static long firstAdded(Entry account) {
+    long added = account.row().createdSeconds() * 1000;
+    long kept = time(account, Types.IDLE_SINCE.attr());
+    return kept > 0 ? Math.min(kept, added) : added;
   }
 
   private static long time(Entry account, Attr attr) {

@@ -92,7 +92,7 @@ public enum Setting {
   HISTORY_RETENTION(Kind.DURATION, "90d", "How long the history of changes is kept."),
   HISTORY_SIZE(
       Kind.SIZE,
-      "10G",
+      "2000G",
       "The most disk for the history, on a server that keeps it. Beyond that the oldest part goes early."),
   TOMBSTONE_LIFETIME(Kind.DURATION, "180d", "How long deleted entries are kept on disk.");
 

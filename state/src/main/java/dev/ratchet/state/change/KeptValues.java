@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  * 5.
  *
  * @param passwords null unless it wrote them
- * @param members one for each kind that it replaced
+ * @param members one for each kind that it replaced. From format 7 on, the same for any other set
+ *     whose replace is stored as edits, apart from {@link #KEYS}.
  */
 public record KeptValues(@Nullable PasswordLineage passwords, List<KeptMembers> members) {
+  public static final String KEYS = "sshPublicKey";
   public static final KeptValues NONE = new KeptValues(null, List.of());
 
   /**

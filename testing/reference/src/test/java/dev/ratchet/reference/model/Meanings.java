@@ -15,15 +15,7 @@ final class Meanings {
    *
    * @param since the writes that gave it that meaning
    */
-  record Meaning(List<String> targets, List<Write> since) {
-    Meaning or(Meaning other) {
-      return targets.equals(other.targets)
-          ? new Meaning(targets, Stream.concat(since.stream(), other.since.stream()).toList())
-          : new Meaning(
-              Stream.concat(targets.stream(), other.targets.stream()).distinct().toList(),
-              List.of());
-    }
-  }
+  record Meaning(List<String> targets, List<Write> since) {}
 
   private record Take(Write write, String entry, Name name) {}
 
@@ -54,10 +46,6 @@ final class Meanings {
         takes.stream()
             .filter(take -> adrift ? take.name.isSameRdnAs(name) : take.name.isSameAs(name))
             .toList();
-    return among(ofName, value, write);
-  }
-
-  private Meaning among(List<Take> ofName, String value, Write write) {
     List<Take> unseen = ofName.stream().filter(take -> !write.saw(take.write)).toList();
     if (unseen.isEmpty()) {
       return new Meaning(List.of(value), List.of());
@@ -68,22 +56,11 @@ final class Meanings {
             .allMatch(other -> other.write.saw(first.write) || first.write.saw(other.write));
     boolean heldSince = first.write.isAfter(write) || isLastWordOn(first);
     if (undisputed && heldSince && first.name.isSameAs(Name.parse(value))) {
-      Meaning taken = new Meaning(List.of(first.entry), List.of(first.write));
-      return isOverruledUndelete(first)
-          ? taken.or(among(ofName.stream().filter(it -> !it.equals(first)).toList(), value, write))
-          : taken;
+      return new Meaning(List.of(first.entry), List.of(first.write));
     }
     return new Meaning(
         Stream.concat(Stream.of(value), ofName.stream().map(Take::entry)).distinct().toList(),
         List.of());
-  }
-
-  /** Its entry stays deleted, so it either takes the name or counts for nothing. */
-  private boolean isOverruledUndelete(Take take) {
-    return facts.of(take.entry, Undeleted.class).stream()
-            .anyMatch(it -> it.write().equals(take.write))
-        && facts.of(take.entry, Deleted.class).stream()
-            .anyMatch(it -> !take.write.saw(it.write()) && !it.write().saw(take.write));
   }
 
   private boolean isLastWordOn(Take take) {

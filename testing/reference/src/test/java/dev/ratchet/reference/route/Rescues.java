@@ -56,10 +56,8 @@ public final class Rescues {
     // It takes back only an end that has yet to come.
     boolean mayHaveEnded =
         sight.view().hour > 0 && start().tree.entries().stream().anyMatch(sight.view()::hasHadEnds);
-    // The model does not say what becomes of values whose definition the undo takes back.
     if (sight.model().hasCrowd()
         || mayHaveEnded
-        || sight.view().definesWard()
         || !sight.deeds().stream().allMatch(it -> it.step().author().equals(Handles.ADMIN))) {
       return;
     }
@@ -129,17 +127,20 @@ public final class Rescues {
     Mismatch.requireNone(
         route,
         faults.stream()
-            .filter(fault -> judged.test(fault.split(" ", 2)[1]) && !isOpen(sight, fault))
+            .filter(fault -> judged.test(fault.split(" ", 2)[1]) && !isOpen(route, sight, fault))
             .toList());
   }
 
-  /** A value of the import that named no entry stays with whichever entry has taken its name. */
-  private static boolean isOpen(Sight sight, String fault) {
+  /**
+   * After a recovery, a value that named no entry stays with whichever entry has taken its name.
+   */
+  private static boolean isOpen(String route, Sight sight, String fault) {
     String line = fault.split(" ", 2)[1];
     String name = Expected.attributeOf(line);
     if (OF_SIGN_IN.stream().anyMatch(it -> it.ldapName.equals(name))) {
       return true;
-    } else if (!hasNamed(sight)
+    } else if (route.equals("undo")
+        || !hasNamed(sight)
         || !isOfNames(name)
         || !line.contains("=")
         || name.equals("dn")

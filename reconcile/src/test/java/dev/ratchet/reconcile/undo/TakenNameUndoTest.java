@@ -1,0 +1,92 @@
+package dev.ratchet.reconcile.undo;
+
+import static dev.ratchet.write.fixture.WritableStore.ANN;
+import static dev.ratchet.write.fixture.WritableStore.NURSES;
+import static dev.ratchet.write.fixture.WritableStore.delete;
+import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.rename;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ratchet.schema.Dn;
+import dev.ratchet.security.policy.Caller;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a job does to others by giving an entry a name. */
+class TakenNameUndoTest extends UndoFixture {
+  private static final String DEE = "uid=dee,o=h";
+  private static final String EVE = "uid=eve,o=h";
+
+  private void waitForDee(Caller caller) {
+    as(
+        caller,
+        modify(NURSES, "add: member|member: " + DEE),
+        modify(ANN, "replace: manager|manager: " + DEE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void valuesThatWaitedForItAreListedUntilTheyAreGone(boolean isAdded) {
+    as(admin, person(EVE));
+    waitForDee(admin);
+    as(job, isAdded ? person(DEE) : rename(EVE, "uid=dee", null));
+
+    for (int run = 0; run < 2; run++) {
+      assertThat(undo().stream().filter(line -> line.startsWith("PROBLEM")).toList())
+          .asString()
+          .contains("member of " + NURSES, "manager of " + ANN);
+    }
+
+    String name = isAdded ? DEE : EVE;
+    assertThat(east.values(ANN, "manager")).containsExactly(name);
+    as(admin, modify(NURSES, "delete: member|member: " + name), modify(ANN, "delete: manager"));
+    assertThat(undo()).noneMatch(line -> line.startsWith("PROBLEM"));
+    assertThat(east.directory.get(Dn.of(DEE))).isNull();
+  }
+
+  @Test
+  void valuesThatEndedWithItAreListedUntilTheyAreBack() {
+    waitForDee(admin);
+    as(job, person(DEE), delete(DEE));
+    assertThat(undo()).hasSize(2).allMatch(line -> line.endsWith("add that value again"));
+    waitForDee(admin);
+    assertThat(undo()).isEmpty();
+  }
+
+  @Test
+  void theJobsOwnWaitingValuesJustGo() {
+    List<String> before = shown(east);
+    waitForDee(job);
+    as(job, person(DEE));
+    assertThat(undo()).noneMatch(line -> line.startsWith("PROBLEM"));
+    assertThat(shown(east)).isEqualTo(before);
+  }
+
+  @Test
+  void aValueThatWaitedForItsOwnNameFollowsItBack() {
+    waitForDee(admin);
+    as(admin, person(DEE));
+    as(job, rename(DEE, "uid=dee", ICU), rename("uid=dee," + ICU, "uid=dee", "o=h"));
+    assertThat(undo()).noneMatch(line -> line.startsWith("PROBLEM"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEntryGetsTheNameThatItLostToTheJobs(boolean isAdded) {
+    as(admin, person(EVE));
+    exchange();
+    asAdminInWest(person(DEE));
+    long dee = west.entry(DEE).id();
+    as(job, isAdded ? person(DEE) : rename(EVE, "uid=dee", null));
+    exchange();
+
+    assertThat(undo()).hasSize(2).allMatch(line -> line.startsWith("UNDONE"));
+
+    assertThat(east.entry(DEE).id()).isEqualTo(dee);
+    assertThat(signsIn(DEE, "pw")).isTrue();
+    assertThat(undo()).isEmpty();
+  }
+}
