@@ -92,6 +92,21 @@ class OwnerRouteTest extends OneClinic {
     assertThat(route(new ServerWrite.Command(swap, copy()))).isEqualTo(ResultCode.SUCCESS);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"gidNumber", "employeeNumber"})
+  void aCompareAndSetNeedsTheOwnerThoughItAddsFirst(String attribute) throws Exception {
+    owner.route = request -> request.failed(false);
+    admin.modify(user(5), new Modification(ModificationType.REPLACE, attribute, "100"));
+
+    refused(
+        ResultCode.UNAVAILABLE,
+        () ->
+            admin.modify(
+                user(5),
+                new Modification(ModificationType.ADD, attribute, "101"),
+                new Modification(ModificationType.DELETE, attribute, "100")));
+  }
+
   @Test
   void anEditorsSwapDoesWithoutAnOwnerThatCannotTakeIt() throws Exception {
     owner.route = OwnerRequest::turnedAway;

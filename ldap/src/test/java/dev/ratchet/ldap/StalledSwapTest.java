@@ -1,4 +1,5 @@
 package dev.ratchet.ldap;
+import com.unboundid.ldap.sdk.ModifyRequest;
 
 import static dev.ratchet.ldap.Clinic.user;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -69,6 +70,30 @@ class StalledSwapTest {
 
       assertThat(job.resultCodes(1)).containsExactly(ResultCode.UNAVAILABLE_INT_VALUE);
       assertThat(other.getEntry(user(1)).getAttributeValues("sn")).containsExactly("Name1");
+    }
+  }
+
+  @Test
+  void evenIfThatWriteTakesLongerThanTheCatchUpAfterTheStall() throws Exception {
+    try (RawClient job = clinic.rawAdmin();
+        LDAPConnection other = clinic.admin()) {
+      job.pipeline(List.of(swap("Name1", "older")));
+      OwnerRequest held = first.join();
+      stall();
+      other.modify(user(2), new Modification(ModificationType.REPLACE, "sn", "first to notice"));
+      int submitted = clinic.replica.submitted.get();
+      clinic.replica.writeGate.acquire();
+      var reset =
+          other.asyncModify(
+              new ModifyRequest(user(1), new Modification(ModificationType.REPLACE, "sn", "Name1")),
+              null);
+      Expect.eventually(() -> clinic.replica.submitted.get() > submitted);
+      Thread.sleep(300);
+      clinic.replica.writeGate.release();
+      assertThat(reset.get().getResultCode()).isEqualTo(ResultCode.SUCCESS);
+      clinic.replica.owner().forward(held);
+
+      assertThat(job.resultCodes(1)).containsExactly(ResultCode.UNAVAILABLE_INT_VALUE);
     }
   }
 

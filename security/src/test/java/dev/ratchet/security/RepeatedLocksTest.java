@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Locks in quick succession take their version ahead of the clock, and must take no other. */
+/** Locks in quick succession beat no later write, of the lock or of anything else. */
 class RepeatedLocksTest extends TwoServers {
   private static final String LOCK = set(BOB, "pwdAccountLockedTime", "000001010000Z");
   private static final String UNLOCK = set(BOB, "pwdAccountLockedTime", "");
@@ -37,12 +37,23 @@ class RepeatedLocksTest extends TwoServers {
   }
 
   @Test
-  void aLockStillOutlastsAnUnlockThatHadNotSeenIt() {
+  void aLaterUnlockWins() {
     server.save(LOCK);
-    pass(1000);
+    pass(100);
     other.save(UNLOCK);
     heal();
-    assertThat(other.signsIn(BOB, "pw")).isFalse();
+
+    assertThat(server.signsIn(BOB, "pw")).isTrue();
+  }
+
+  @Test
+  void aLaterLockWins() {
+    server.save(UNLOCK, LOCK, UNLOCK);
+    pass(100);
+    other.save(LOCK);
+    heal();
+
+    assertThat(server.signsIn(BOB, "pw")).isFalse();
   }
 
   private void assertALaterPasswordWins() {

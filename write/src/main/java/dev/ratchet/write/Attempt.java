@@ -278,7 +278,7 @@ final class Attempt implements Write {
     }
     List<Op> ops = resolved.stamped(resolved.ops(edits, draft, number), stamp);
     if (Versions.isLate(date, draft.timeMillis()) && job.options().backdatedTo().isEmpty()) {
-      requireNotOvertaken(ops, checked, date, draft);
+      requireNotOvertaken(ops, checked, date, version, draft);
     }
     writer.lateWrites().requireNoRival(job, ops);
     writer.treeDeletes().closing.admit(job, ops, unshown);
@@ -361,11 +361,14 @@ final class Attempt implements Write {
   /**
    * A late write has the version of its date, so it loses to a newer one that this server has yet
    * to see. It would beat one that the server has seen or has a notice of, and is refused instead.
+   * So it is if a newer change has raised its version, with which it would beat those unseen.
    */
-  private void requireNotOvertaken(List<Op> ops, Plan checked, long date, Draft draft)
+  private void requireNotOvertaken(List<Op> ops, Plan checked, long date, long version, Draft draft)
       throws Refusal {
     RivalWrites.Newer newer = writer.rivals().newerThan(date, draft.timeMillis());
     if (Versions.isOvertaken(date, draft.timeMillis(), noticed(checked, draft))
+        || (Versions.isOvertaken(date, draft.timeMillis(), version)
+            && RivalKeys.mayBorrow(ops, newer))
         || new RivalKeys(writer.directory())
             .anyUndoneBy(ops, checked, job, placesFound(checked), newer)) {
       throw Requester.overtaken();

@@ -1,4 +1,9 @@
 package dev.ratchet.write;
+import java.util.stream.Stream;
+import java.util.Map;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.schema.Attr;
+import dev.ratchet.model.Lists;
 
 import dev.ratchet.model.Cell;
 import dev.ratchet.model.WriteNotice;
@@ -33,18 +38,30 @@ record Condition(
   }
 
   static Predicate<AttributeType> readBy(WriteJob job) {
-    Set<AttributeType> read = job.counters();
+    Predicate<AttributeType> read = testedBy(job, _ -> true);
+    return read.test(Types.USN_CHANGED) || read.test(Types.MODIFY_TIMESTAMP) ? _ -> true : read;
+  }
+
+  /**
+   * The attributes whose present values a write rests on. It follows their last write, however new
+   * that is. That an attribute is there says nothing of its values.
+   */
+  static Predicate<AttributeType> judgedBy(WriteJob job) {
+    return testedBy(job, term -> !(term instanceof Filter.Present));
+  }
+
+  /** A term tests the subtypes of its attribute too, and what a view is worked out from. */
+  private static Predicate<AttributeType> testedBy(WriteJob job, Predicate<Filter.Leaf> counts) {
+    Set<AttributeType> tested = job.counters();
     if (job.assertion() instanceof Filter assertion) {
-      for (Filter.Leaf term : assertion.leaves().toList()) {
-        read.add(term.attr().type());
+      for (Filter.Leaf term : assertion.leaves().filter(counts).toList()) {
+        tested.add(term.attr().type());
         if (term.attr().type().view() instanceof View view) {
-          view.sources().forEach(read::add);
+          view.sources().forEach(tested::add);
         }
       }
     }
-    return read.contains(Types.USN_CHANGED) || read.contains(Types.MODIFY_TIMESTAMP)
-        ? _ -> true
-        : read::contains;
+    return type -> tested.stream().anyMatch(type::isSubtypeOf);
   }
 
   boolean reads(AttributeType type) {
@@ -80,14 +97,37 @@ record Condition(
     return !type.equals(Types.LOCKOUT_END) && (goesAlong || reads(type));
   }
 
-  /** What the owner must announce for these mods of an entry. */
-  List<WriteNotice> notices(long id, List<Mod> mods, long dateMillis) {
+  /**
+   * What the owner must announce for these mods: every cell in which it may place an edit. With a
+   * part of the account, the server may write any attribute.
+   */
+  List<WriteNotice> notices(Entry entry, List<Mod> mods, long dateMillis) {
+    if (Lists.any(mods, mod -> isOfAccount(mod.attr().type()))) {
+      return List.of(new WriteNotice(Cells.all(entry.id()), dateMillis));
+    }
+    Map<Attr, List<String>> formerNames = OtherNames.formerNames(entry, entry.schema());
     return mods.stream()
         .map(Mod::attr)
-        .filter(attr -> reads(attr.type()))
-        .<Cell>map(attr -> isOfAccount(attr.type()) ? Cells.all(id) : Cells.whole(id, attr.name()))
         .distinct()
-        .map(cells -> new WriteNotice(cells, dateMillis))
+        .flatMap(attr -> Stream.concat(Stream.of(attr), editedWith(attr)))
+        .filter(attr -> reads(attr.type()))
+        .flatMap(attr ->
+            Stream.concat(
+                Stream.of(attr.name()), formerNames.getOrDefault(attr, List.of()).stream()))
+        .map(name -> new WriteNotice(Cells.whole(entry.id(), name), dateMillis))
+        .distinct()
         .toList();
+  }
+
+  /** What else the {@link EntryEditor} may write for a mod of the attribute. */
+  private static Stream<Attr> editedWith(Attr attr) {
+    if (attr.type().syntax().binary()) {
+      return Stream.ofNullable(attr.inOtherEncoding());
+    } else if (attr.type().equals(Types.OBJECT_CLASS)) {
+      return PosixNumber.ALL.stream().map(number -> number.type().attr());
+    } else if (attr.type().equals(Types.MEMBER) || attr.type().equals(Types.UNIQUE_MEMBER)) {
+      return Stream.of(Types.MEMBER.attr(), Types.UNIQUE_MEMBER.attr(), EndEditor.ATTR);
+    }
+    return attr.equals(EndEditor.ATTR) ? Stream.of(Types.OBJECT_CLASS.attr()) : Stream.empty();
   }
 }

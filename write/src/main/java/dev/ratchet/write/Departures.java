@@ -41,13 +41,34 @@ public final class Departures {
     this.lateWrites = lateWrites;
   }
 
-  /** What the owner must announce for a write. It reads the write's entry. */
-  public List<WriteNotice> notices(ParsedWrite update, WriteOptions options) {
+  /**
+   * What the owner must announce for a write. It reads the write's entry, and first catches up if
+   * that has yet to come here.
+   */
+  public CompletableFuture<List<WriteNotice>> notices(
+      ParsedWrite update, WriteOptions options, Executor reading) {
     WriteJob job = new WriteJob(directory, pauses, update, options.needingOwner(), WriteGuard.NONE);
+    if (!job.hasCondition() || !(update instanceof ParsedWrite.Modify)) {
+      return CompletableFuture.completedFuture(List.of());
+    } else if (directory.get(update.dn()) != null) {
+      return CompletableFuture.completedFuture(notices(job));
+    }
+    CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
+    replica.catchUp(_ -> {
+      if (replica.isCurrent()) {
+        caughtUp.complete(true);
+      } else {
+        replica.awaitCurrent(caughtUp::complete);
+      }
+    });
+    return caughtUp.thenApplyAsync(_ -> notices(job), reading);
+  }
+
+  private List<WriteNotice> notices(WriteJob job) {
     // The owner works the date out again, and may round it up.
     long date = replica.timeMillis() - job.waitedMillis() + 1;
-    return job.hasCondition() && directory.get(update.dn()) instanceof Entry entry
-        ? Condition.of(job, secret).notices(entry.id(), update.mods(), date)
+    return directory.get(job.update().dn()) instanceof Entry entry
+        ? Condition.of(job, secret).notices(entry, job.update().mods(), date)
         : List.of();
   }
 

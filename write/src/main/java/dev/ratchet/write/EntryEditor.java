@@ -176,7 +176,8 @@ final class EntryEditor {
       edits.addAll(others.removals(stored, reads.idleEdits()));
       edits.addAll(stored);
       if (!hasOwnVersion.test(attr) && !reads.stamping().isPlaced(attr.type())) {
-        version = Math.max(version, Math.max(others.version(), version(attr.name())));
+        long overwritten = OverwrittenVersion.of(entry, attr, stored);
+        version = Math.max(version, Math.max(others.version(), overwritten));
       }
     }
     return version;

@@ -86,6 +86,7 @@ final class LateWrites {
   private OptionalLong knownGap = OptionalLong.empty();
   private boolean noting;
   private @Nullable Object stampedFor;
+  private boolean stampedLate;
 
   LateWrites(Pauses pauses, ReplicaHandle replica, Directory directory) {
     this.pauses = pauses;
@@ -95,7 +96,7 @@ final class LateWrites {
   }
 
   void journaled(long usn, Change change) {
-    if (isNoting(usn - 1)) {
+    if (isNoting(usn - 1) || stampedLate) {
       if (change.payload().length > MOST_NOTED_BYTES) {
         touches.addEverything(usn, stampedFor);
       } else {
@@ -105,6 +106,7 @@ final class LateWrites {
       }
     }
     stampedFor = null;
+    stampedLate = false;
   }
 
   private @Nullable Object forwarderOf(Change change) {
@@ -122,6 +124,7 @@ final class LateWrites {
   /** The next change in the journal is that write's. */
   void stamped(WriteJob job) {
     stampedFor = job.options().requester().connection();
+    stampedLate = cameWhileNoting(job);
   }
 
   /** What the write must wait for before it can be judged. It completes on any thread. */
@@ -147,7 +150,7 @@ final class LateWrites {
     if (mayHaveRival(job, outline::reliedOn)) {
       return false;
     }
-    if (isNoting(nextUsn - 1)) {
+    if (isNoting(nextUsn - 1) || cameWhileNoting(job)) {
       Object connection = job.options().requester().connection();
       outline.touched().forEach(key -> touches.add(key, nextUsn, connection));
     }
@@ -200,6 +203,16 @@ final class LateWrites {
       noting = pauses.nanos() - stalls.getLast().ended.join() < RESTARTING_NANOS;
     }
     return noting;
+  }
+
+  /** Its date may then not tell it from one that waited, however long it takes to be made. */
+  private boolean cameWhileNoting(WriteJob job) {
+    if (stalls.isEmpty() || !stalls.getLast().ended.isDone()) {
+      return false;
+    }
+    long arrivedNanos = pauses.nanos() - MILLISECONDS.toNanos(job.waitedMillis());
+    return precedes(job, stalls.getLast().noticedNanos)
+        || arrivedNanos - stalls.getLast().ended.join() < RESTARTING_NANOS;
   }
 
   /** It runs before each change is journaled, so none that came after a stall can slip by. */

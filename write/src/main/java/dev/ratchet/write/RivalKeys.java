@@ -1,4 +1,6 @@
 package dev.ratchet.write;
+import dev.ratchet.model.Lists;
+import java.util.function.Predicate;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
@@ -58,6 +60,7 @@ final class RivalKeys {
       if (asked) {
         keys.accept(ReadKey.contents(op.id()));
       }
+      keys.accept(anyPart(op.id()));
       if (op instanceof Op.Add || op instanceof Op.Rename) {
         keys.accept(ReadKey.place(op.id()));
       }
@@ -96,13 +99,22 @@ final class RivalKeys {
     } else if (!job.beganLate() && plan.before() instanceof Entry top) {
       judged = List.of(new Op.Delete(top.id()));
     }
-    Set<AttributeType> read = job.judgedByCondition();
+    Predicate<AttributeType> read = Condition.judgedBy(job);
     return names.stream().anyMatch(newer::touched)
         || judged.stream().anyMatch(op -> undoes(op, plan, read, newer))
         || (newer.anyForgotten() && mayUndoForgotten(judged, plan, places, newer));
   }
 
-  private boolean undoes(Op op, Plan plan, Set<AttributeType> judged, RivalWrites.Newer newer) {
+  /** Whether a newer change may have raised the version that a name or an edit of these gets. */
+  static boolean mayBorrow(List<Op> ops, RivalWrites.Newer newer) {
+    return ops.stream()
+        .anyMatch(op ->
+            newer.touched(anyPart(op.id()))
+                && (op instanceof Op.Rename
+                    || Lists.any(ChangeSize.editsOf(op), Cells::hasChangesStamp)));
+  }
+
+  private boolean undoes(Op op, Plan plan, Predicate<AttributeType> judged, RivalWrites.Newer newer) {
     long id = op.id();
     if (op instanceof Op.HideTree hide) {
       return newer.touchedAny(other -> other != id && hide.names(other))
@@ -114,7 +126,7 @@ final class RivalKeys {
         && ChangeSize.editsOf(op).stream()
             .anyMatch(edit ->
                 attrOf(edit) instanceof Attr attr
-                    && !judged.contains(attr.type())
+                    && !judged.test(attr.type())
                     && overwrites(id, edit, attr, newer));
   }
 
@@ -127,20 +139,21 @@ final class RivalKeys {
             && subjects(id, edit, attr).anyMatch(newer::touched));
   }
 
-  private boolean destroys(long id, Plan plan, Set<AttributeType> judged, RivalWrites.Newer newer) {
+  private boolean destroys(long id, Plan plan, Predicate<AttributeType> judged, RivalWrites.Newer newer) {
     if (!newer.touched(ReadKey.contents(id))) {
       return false;
     }
-    if (judged.isEmpty() || !(plan.before() instanceof Entry entry) || entry.id() != id) {
+    if (!(plan.before() instanceof Entry entry) || entry.id() != id) {
       return true;
     }
-    return Stream.of(
-            entry.state().attributes().stream().map(AttributeState::name),
-            Stream.of(MemberKind.values()).map(MemberKind::attribute),
-            Stream.of(Types.MEMBER_OF.name()))
-        .flatMap(names -> names)
-        .map(directory.schema()::attr)
-        .anyMatch(attr -> !judged.contains(attr.type()) && newer.touched(some(id, attr)));
+    List<Attr> held = Stream.of(
+ entry.state().attributes().stream().map(AttributeState::name),
+ Stream.of(MemberKind.values()).map(MemberKind::attribute),
+ Stream.of(Types.MEMBER_OF.name()))
+ .flatMap(names -> names)
+ .map(directory.schema()::attr).toList();
+ return held.stream().map(Attr::type).noneMatch(judged) || held.stream()
+ .anyMatch(attr -> !judged.test(attr.type()) && newer.touched(some(id, attr)));
   }
 
   /** For the changes that the table lacks, the entries themselves must do. */
@@ -216,6 +229,10 @@ final class RivalKeys {
 
   private static boolean isEnd(Attr attr) {
     return attr.type().equals(Types.MEMBER_END);
+  }
+
+  private static ReadKey anyPart(long id) {
+    return ReadKey.part(id, "*");
   }
 
   private static ReadKey whole(long id, Attr attr) {

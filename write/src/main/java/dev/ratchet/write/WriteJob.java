@@ -143,21 +143,6 @@ final class WriteJob {
     return partlyDone ? 0 : options.requester().waitedMillis();
   }
 
-  /**
-   * The attributes whose present values a conditional write rests on. It follows their last write,
-   * however new that is. That an attribute is there says nothing of its values.
-   */
-  Set<AttributeType> judgedByCondition() {
-    Set<AttributeType> judged = counters();
-    if (assertion != null) {
-      assertion
-          .leaves()
-          .filter(term -> !(term instanceof Filter.Present))
-          .forEach(term -> judged.add(term.attr().type()));
-    }
-    return judged;
-  }
-
   /** See {@link Provenance#wholeSets}. */
   List<String> wholeSets() {
     List<String> sets = new ArrayList<>(0);

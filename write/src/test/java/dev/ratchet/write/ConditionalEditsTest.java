@@ -1,4 +1,5 @@
 package dev.ratchet.write;
+import static dev.ratchet.write.fixture.WritableStore.person;
 
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
@@ -219,6 +220,36 @@ class ConditionalEditsTest {
     merge();
     assertThat(there.values(NURSES, attribute)).contains(CAT);
     assertThat(there.values(NURSES, attribute).contains(ANN)).isEqualTo(attribute.equals("member"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "title, title, name",
+    
+    "userCertificate;binary, userCertificate, userCertificate",
+    "userCertificate, userCertificate;binary, userCertificate"
+  })
+  void itsNoticeCoversWhatItPlacesUnderAnyName(String name, String asked, String read)
+      throws LDAPException {
+    
+    plain(here, "replace", name, "first");
+    merge();
+    plain(there, "replace", name, "unanswered");
+    here.announce(edit("replace", asked, "last"), reading(read));
+    assertThat(here.start(edit("replace", asked, "last"), reading(read)).join().saved()).isTrue();
+
+    assertThat(isPassed(there.core.journal().getLast())).isTrue();
+    merge();
+    assertThat(there.values(NURSES, name)).containsExactly("last");
+  }
+
+  @Test
+  void aServerThatLacksTheEntryFetchesItForTheNotice() throws LDAPException {
+    there.save(person("uid=new,o=h"));
+    here.core.otherSites = there.core;
+    here.announce(modify("uid=new,o=h", "replace: sn|sn: last"), reading("sn"));
+
+    assertThat(here.core.notices).hasSize(1);
   }
 
   @ParameterizedTest

@@ -94,6 +94,41 @@ class OvertakenWritesTest extends StallingServer {
   }
 
   @ParameterizedTest
+  @CsvSource({"add, mail, 0", "delete, mail, 0", "add, seeAlso, 52", "delete, seeAlso, 52"})
+  void itDoesNotBorrowTheVersionOfAnotherValue(String verb, String attribute, int code) {
+    here.core.otherSites = null;
+    String edit = "%s: %s|%2$s: cn=%s";
+    here.save(modify(ANN, edit.formatted("add", attribute, verb.equals("add") ? "a" : "c")));
+    there.core.pass(400);
+    there.save(modify(ANN, "replace: title|title: newer"));
+    here.core.pass(600);
+    here.save(modify(ANN, edit.formatted(verb, attribute, "c")));
+    here.core.pass(400);
+    String late = edit.formatted("add", attribute, "b") + "|-|replace: title|title: older";
+
+    assertThat(afterWaiting(1000, modify(ANN, late)).intValue()).isEqualTo(code);
+    here.core.pull(there.core);
+    assertThat(here.values(ANN, "title")).containsExactly("newer");
+  }
+
+  @Test
+  void norThatOfAMemberWhichItsConditionHasRead() throws Exception {
+    here.core.pass(600);
+    here.save(modify(NURSES, "add: member|member: " + CAT));
+    here.core.pass(400);
+    WriteOptions late =
+        WriteOptions.NONE
+            .asserting(Filter.create("(member=" + CAT + ")"))
+            .needingOwner()
+            .forRequester(waited(1000));
+    String removal = modify(NURSES, "delete: member|member: " + CAT);
+
+    assertThat(here.start(removal + "|-|replace: ou|ou: older", late).join().code())
+        .isEqualTo(ResultCode.UNAVAILABLE);
+    assertThat(here.start(removal, late).join().saved()).isTrue();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aNewerRemovalOfItsMembersEndOvertakesAnEnd(boolean ofAll) {
     here.save(modify(NURSES, endOf(ANN, "add", 2090)));

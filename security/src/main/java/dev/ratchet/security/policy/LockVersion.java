@@ -1,4 +1,5 @@
 package dev.ratchet.security.policy;
+import dev.ratchet.model.Versions;
 
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
@@ -16,7 +17,7 @@ import java.util.List;
  * <p>A mere lockout, or its lift, keeps the version that it saw, and so loses to any permanent lock
  * that its server had not seen. The store's {@code LaterLockout} makes the later of two such writes
  * show. A permanent lock, or its removal, has the change's version, unless it needs one that is
- * ahead of the clock. The rest of the change must not have that, or it would beat later writes.
+ * far ahead of the clock. The rest of the change must not have that, or it would beat later writes.
  */
 public final class LockVersion {
   /** For a write that does not touch the lock. */
@@ -24,9 +25,6 @@ public final class LockVersion {
 
   /** For one that neither sets nor ends a permanent lock. */
   public static final LockVersion KEPT = new LockVersion(Kind.KEPT, 0);
-
-  /** Keeps a permanent lock ahead of this many lockouts and lifts, even if its clock is behind. */
-  private static final long PERMANENT_LEAD = 1000;
 
   private static final Attr LOCK = Types.PWD_ACCOUNT_LOCKED_TIME.attr();
   private static final String END = Types.LOCKOUT_END.name();
@@ -55,8 +53,10 @@ public final class LockVersion {
     if (!permanent && !Bars.isPermanent(Account.lock(current))) {
       return KEPT;
     }
-    long least = current.version(LOCK.name()) + (permanent ? PERMANENT_LEAD : 1);
-    return new LockVersion(least > nowMillis ? Kind.AHEAD : Kind.SHARED, least);
+    // An account's first lockout has version 1.
+    long least = Math.max(current.version(LOCK.name()), 1) + 1;
+    boolean ahead = least > nowMillis + Versions.GIVING_UP_MILLIS;
+    return new LockVersion(ahead ? Kind.AHEAD : Kind.SHARED, least);
   }
 
   private static boolean anyPermanent(List<byte[]> values) {
@@ -78,7 +78,7 @@ public final class LockVersion {
     if (!(edit instanceof Edit.Replace(String name, List<byte[]> values))) {
       return edit;
     } else if (name.equals(LOCK.name()) && kind != Kind.SHARED) {
-      return new Edit.Restate(name, kind == Kind.KEPT ? kept(current, timeMillis) : least, values);
+      return kind == Kind.KEPT ? kept(values, current, timeMillis) : new Edit.Restate(name, least, values);
     }
     // It must end a marked lockout that it has seen, even one from a clock that is ahead.
     return name.equals(END) && current.version(MARK) > Math.max(timeMillis, current.version(END))
@@ -86,10 +86,15 @@ public final class LockVersion {
         : edit;
   }
 
-  private static long kept(Entry current, long timeMillis) {
+  /** Where its time cannot win, it takes a step, which is still below the next version. */
+  private static Edit kept(List<byte[]> values, Entry current, long timeMillis) {
     long seen = current.version(LOCK.name());
     Stamp last = LockEdits.stamp(current, LOCK);
-    boolean winsByTime = seen > 0 && seen == last.version() && timeMillis > last.timeMillis();
-    return winsByTime ? seen : seen + 1;
+    if (seen == 0 || seen != last.version()) {
+      return new Edit.Restate(LOCK.name(), seen + 1, values);
+    }
+    return timeMillis > last.timeMillis()
+        ? new Edit.Restate(LOCK.name(), seen, values)
+        : new Edit.Restate(LOCK.name(), seen + 1, values, last.next());
   }
 }

@@ -63,9 +63,13 @@ final class OwnerTrip implements OwnerRequest {
   CompletableFuture<Routed> send() {
     next = new CompletableFuture<>();
     CompletableFuture<Routed> routed = next.thenComposeAsync(Supplier::get, route.pool);
-    notices = route.writer.departures().notices(errand.write(), errand.options());
-    replica.owner().submit(this);
-    return routed.whenComplete((_, _) -> whenOver.run());
+    return route.writer.departures().notices(errand.write(), errand.options(), route.pool)
+ .thenCompose(found -> {
+   notices = found;
+   replica.owner().submit(this);
+   return routed;
+ })
+ .whenComplete((_, _) -> whenOver.run());
   }
 
   @Override

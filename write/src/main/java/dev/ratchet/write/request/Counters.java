@@ -1,4 +1,9 @@
 package dev.ratchet.write.request;
+import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.groupingBy;
+import java.util.stream.Stream;
+import dev.ratchet.model.Lists;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -21,11 +26,12 @@ public final class Counters {
 
   /** Each type with an increment, or with the delete of a number and the add of its next. */
   public static Set<AttributeType> in(List<Mod> mods) {
-    Set<AttributeType> counters =
-        swapped(
-            mods,
-            (delete, add) ->
-                add.attr().type().equality() == MatchingRule.INTEGER || stepsUp(delete, add));
+    Set<AttributeType> counters = new HashSet<>(0);
+    swaps(mods).forEach((type, own) -> {
+      if (type.equality() == MatchingRule.INTEGER || stepsUp(own)) {
+        counters.add(type);
+      }
+    });
     for (Mod mod : mods) {
       if (mod.kind() == Mod.Kind.INCREMENT) {
         counters.add(mod.attr().type());
@@ -34,38 +40,42 @@ public final class Counters {
     return counters;
   }
 
-  /** Whether they delete a value of any attribute, and then give it another. */
+  /** Whether they delete a value of any attribute, and give it another. */
   public static boolean swapAnyValue(List<Mod> mods) {
-    return !swapped(mods, (_, _) -> true).isEmpty();
+    return !swaps(mods).isEmpty();
   }
 
-  /** The delete of an old password is a proof of who asks, which the client's own server checks. */
-  private static Set<AttributeType> swapped(List<Mod> mods, BiPredicate<Mod, Mod> counts) {
-    Set<AttributeType> swapped = new HashSet<>(0);
-    Map<Attr, Mod> deletes = new HashMap<>(0);
-    for (Mod mod : mods) {
-      AttributeType type = mod.attr().type();
-      if (mod.values().isEmpty() || type.isPassword()) {
-        continue;
-      }
-      if (mod.kind() == Mod.Kind.DELETE) {
-        deletes.put(mod.attr(), mod);
-      } else if (deletes.get(mod.attr()) instanceof Mod delete && counts.test(delete, mod)) {
-        swapped.add(type);
-      }
+  /**
+   * The mods of each type that both loses a named value and gains one, in any order. The delete of
+   * an old password is a proof of who asks, which the client's own server checks.
+   */
+  private static Map<AttributeType, List<Mod>> swaps(List<Mod> mods) {
+    if (!Lists.any(mods, Counters::deletes)) {
+      return Map.of();
     }
-    return swapped;
+    Map<AttributeType, List<Mod>> byType =
+        mods.stream()
+            .filter(mod -> !mod.values().isEmpty() && !mod.attr().type().isPassword())
+            .collect(groupingBy(mod -> mod.attr().type(), HashMap::new, toList()));
+    byType.values().removeIf(own -> own.stream().map(Counters::deletes).distinct().count() < 2);
+    return byType;
   }
 
   /** A counter that is kept as text shows by its step. */
-  private static boolean stepsUp(Mod delete, Mod add) {
-    if (delete.values().size() != 1 || add.values().size() != 1) {
-      return false;
-    }
-    String old = new String(delete.values().getFirst(), US_ASCII);
-    String next = new String(add.values().getFirst(), US_ASCII);
-    return NUMBER.matcher(old).matches()
-        && NUMBER.matcher(next).matches()
-        && Long.parseLong(next) == Long.parseLong(old) + 1;
+  private static boolean stepsUp(List<Mod> mods) {
+    Set<Long> old = numbers(mods.stream().filter(Counters::deletes)).collect(toSet());
+    return numbers(mods.stream().filter(mod -> !deletes(mod)))
+        .anyMatch(next -> old.contains(next - 1));
+  }
+
+  private static Stream<Long> numbers(Stream<Mod> mods) {
+    return mods.filter(mod -> mod.values().size() == 1)
+        .map(mod -> new String(mod.values().getFirst(), US_ASCII))
+        .filter(NUMBER.asMatchPredicate())
+        .map(Long::valueOf);
+  }
+
+  private static boolean deletes(Mod mod) {
+    return mod.kind() == Mod.Kind.DELETE;
   }
 }
