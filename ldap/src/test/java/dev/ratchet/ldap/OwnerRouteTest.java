@@ -108,14 +108,72 @@ class OwnerRouteTest extends OneClinic {
   }
 
   @Test
-  void anEditorsSwapDoesWithoutAnOwnerThatCannotTakeIt() throws Exception {
-    owner.route = OwnerRequest::turnedAway;
+  void anEditorsSwapDoesWithoutTheOwnerOnlyInAPartition() throws Exception {
+    Modification[] swap = {
+      new Modification(ModificationType.ADD, "title", "doctor"),
+      new Modification(ModificationType.DELETE, "title", "nurse")
+    };
     admin.modify(user(6), new Modification(ModificationType.REPLACE, "title", "nurse"));
-    admin.modify(
-        user(6),
-        new Modification(ModificationType.DELETE, "title", "nurse"),
-        new Modification(ModificationType.ADD, "title", "doctor"));
+    owner.route = OwnerRequest::turnedAway;
+    refused(ResultCode.UNAVAILABLE, () -> admin.modify(user(6), swap));
+
+    cutOffOnce();
+    admin.modify(user(6), swap);
     assertThat(admin.getEntry(user(6)).getAttributeValues("title")).containsExactly("doctor");
+  }
+
+  @Test
+  void aUniqueValueDoesWithoutItOnlyIfEveryRuleOnItSaysSo() throws Exception {
+    admin.add(
+        "dn: cn=lenient,cn=config",
+        "objectClass: ratchetUniqueRule",
+        "ratchetAttribute: mail",
+        "ratchetAttribute: pager",
+        "ratchetCheckAlone: TRUE");
+    owner.route = request -> request.failed(false);
+    assertThat(route(new ServerWrite.Command(mail(6, "cut@x"), WriteOptions.NONE)))
+        .isEqualTo(ResultCode.UNAVAILABLE);
+    refused(
+        ResultCode.UNAVAILABLE,
+        () -> admin.add("dn: mail=cut@x," + BASE, "objectClass: extensibleObject"));
+
+    cutOffOnce();
+    admin.modify(user(6), new Modification(ModificationType.REPLACE, "pager", "6"));
+  }
+
+  @Test
+  void aSignInOfGraceIsBusyWhileTheOwnerCannotCountIt() throws Exception {
+    String dn = "uid=late," + BASE;
+    admin.add(
+        "dn: " + dn,
+        "objectClass: inetOrgPerson",
+        "cn: Late",
+        "sn: Late",
+        "userPassword: an old password");
+    admin.add(
+        "dn: cn=short,cn=config",
+        "objectClass: ratchetPolicy",
+        "pwdMaxAge: 1",
+"pwdMustChange: FALSE",
+        "pwdGraceAuthNLimit: 1",
+        "member: " + dn);
+    Thread.sleep(2100);
+    try (LDAPConnection client = clinic.admin()) {
+      owner.route = OwnerRequest::turnedAway;
+      refused(ResultCode.BUSY, () -> client.bind(dn, "an old password"));
+      owner.route = owner::forward;
+      client.bind(dn, "an old password");
+      refused(ResultCode.INVALID_CREDENTIALS, () -> client.bind(dn, "an old password"));
+    }
+  }
+
+  /** The next request finds the owner out of reach, and the one after it finds it back. */
+  private void cutOffOnce() {
+    owner.route =
+        request -> {
+          owner.route = owner::forward;
+          request.failed(false);
+        };
   }
 
   @Test

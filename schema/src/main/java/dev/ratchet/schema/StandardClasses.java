@@ -117,7 +117,8 @@ final class StandardClasses {
       ratchetTimedGroup R3.22 top AUXILIARY - ratchetMemberEnd
       ratchetReadOnlyServer R3.30 top STRUCTURAL cn,ratchetFollowerCertificate,ratchetSourceKey \
       member,description
-      ratchetUniqueRule R3.20 top STRUCTURAL cn,ratchetAttribute description
+      ratchetUniqueRule R3.20 top STRUCTURAL cn,ratchetAttribute ratchetCheckAlone,\
+      description
       ratchetAuditRule R3.40 top STRUCTURAL cn ratchetAttribute,ratchetScope,description
       ratchetReadRule R3.4 top STRUCTURAL cn ratchetAttribute,ratchetScope,ratchetAudience,member,\
       description

@@ -221,6 +221,7 @@ final class StandardTypes {
       ratchetMemberEnd R2.64 DIRECTORY_STRING = *
       ratchetOldPasswordPeriod R2.65 INTEGER = 1o
       ratchetIdleSince R2.66 TIME = 1o+
+      ratchetCheckAlone R2.70 BOOLEAN = 1
       ratchetPermit R2.82 OCTET_STRING = +r
       ratchetChangeLogCut R2.90 OCTET_STRING = 1+r
       """;

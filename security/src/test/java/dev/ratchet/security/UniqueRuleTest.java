@@ -96,11 +96,7 @@ class UniqueRuleTest extends TwoServers {
     server.save(delete("cn=names,cn=config"));
     Predicate<ParsedWrite> claims =
         write ->
-            OwnerNeed.of(
-                    write,
-                    WriteOptions.NONE,
-                    new Configuration(server.directory).uniqueTypes(),
-                    server.directory.schema())
+            OwnerNeed.of(write, WriteOptions.NONE, new Configuration(server.directory))
                 == OwnerNeed.IF_IN_REACH;
     assertThat(Stream.of(add, gain)).noneMatch(claims);
     server.save("dn: cn=numbers,cn=config" + RULE + "uidNumber");

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** What only one client may have, on two sites: a unique value, and a one-time code. */
 class UniqueValuesTest {
   @Test
-  void oneOfRacingAddsSucceedsAndAClashFromACutIsListed() throws Exception {
+  void oneOfRacingAddsSucceedsUnlessTheRuleAllowsAClashInACut() throws Exception {
     try (Cluster cluster = Cluster.up("--servers", 4, "--sites", 2);
         ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
       List<String> servers = List.of("s0", "s1", "s2", "s3");
@@ -41,6 +41,14 @@ class UniqueValuesTest {
       cluster.lab("partition", "s0,s2", "s1,s3").ok();
       for (String server : List.of("s0", "s1")) {
         cluster.awaitMetric(server, "ratchet_site_cut_off 1");
+      }
+      assertThat(List.of("s0", "s1"))
+          .map(server -> cluster.modify(server, person(server, "one@fernwood.example")).exitCode())
+          .contains(52);
+      for (String server : List.of("s0", "s1")) {
+        cluster
+            .modify(server, "dn: cn=mail,cn=config\nreplace: ratchetCheckAlone\nratchetCheckAlone: TRUE\n")
+            .ok();
         Cluster.eventually(
             () -> assertThat(add(cluster, server, "cut@fernwood.example")).isIn(0, 68));
       }
@@ -52,12 +60,12 @@ class UniqueValuesTest {
   }
 
   private static int add(Cluster cluster, String server, String mail) {
-    return Cluster.onceTaken(() ->
-            cluster.modify(
-                server,
-                "dn: cn=%s %s,%s\nobjectClass: inetOrgPerson\nsn: Lee\nmail: %2$s\n"
-                    .formatted(server, mail, BASE)))
-        .exitCode();
+    return Cluster.onceTaken(() -> cluster.modify(server, person(server, mail))).exitCode();
+  }
+
+  private static String person(String server, String mail) {
+    return "dn: cn=%s %s,%s\nobjectClass: inetOrgPerson\nsn: Lee\nmail: %2$s\n"
+        .formatted(server, mail, BASE);
   }
 
   private static void assertACodeWorksOnce(

@@ -59,6 +59,8 @@ final class Forwarding {
   private final Set<Long> withdrawn = new HashSet<>();
 
   private long lastId;
+  private long lookedAt;
+  private long cutOffSince;
   private boolean closed;
 
   Forwarding(LocalRun self, Peers peers, OwnerSearch search, PlainWrites plainWrites) {
@@ -111,6 +113,12 @@ final class Forwarding {
       return;
     }
     OwnerSearch.Result found = search.find();
+    boolean cutOff = search.isCutOff(found);
+    // A server that was frozen has heard nobody either.
+    if (!cutOff || self.now() - lookedAt > self.timing().reach()) {
+      cutOffSince = self.now();
+    }
+    lookedAt = self.now();
     for (int left = waiting.size(); left > 0; left--) {
       Waiting next = waiting.remove();
       if (!closed && self.now() - next.since <= patience(next.request, found)) {
@@ -120,7 +128,8 @@ final class Forwarding {
           waiting.add(next);
         }
       } else if (closed
-          || !search.isCutOff(found)
+          || !cutOff
+          || (next.request.hasFallback() && self.now() - cutOffSince < self.timing().silence())
           || (next.reached && found.readiness() == Readiness.PENDING)) {
         turnAway(next.request);
       } else {

@@ -135,11 +135,16 @@ final class OwnerSearch {
       return true;
     }
     Set<String> voters = electorate.members(base);
+    voters.removeIf(voter -> !isInReach(voter));
+    if (!electorate.isMajority(base, voters)) {
+      return true;
+    }
+    // Voters that could take over, and do not, still hear the holder.
     voters.removeIf(voter -> !canVote(voter));
-    return !electorate.isMajority(base, voters)
-        || (found.readiness() == Readiness.UNABLE
-            && holder != null
-            && !isInReach(holder.address()));
+    return electorate.isMajority(base, voters)
+        && found.readiness() == Readiness.UNABLE
+        && holder != null
+        && !isInReach(holder.address());
   }
 
   /** Whether a voter is there to take over from a server that lags. */

@@ -76,6 +76,11 @@ public final class Configuration {
     return current().entries.unique;
   }
 
+  /** Those of them that only the owner may check. */
+  public Set<AttributeType> strictlyUniqueTypes() {
+    return current().entries.strictlyUnique;
+  }
+
   static boolean isUniqueRule(byte[] objectClass) {
     return ReadRule.isClass(objectClass, "ratchetUniqueRule");
   }

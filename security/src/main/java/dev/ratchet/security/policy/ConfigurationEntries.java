@@ -1,4 +1,6 @@
 package dev.ratchet.security.policy;
+import dev.ratchet.directory.entry.Bars;
+import dev.ratchet.model.Lists;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -43,6 +45,9 @@ final class ConfigurationEntries {
   final Policies policies;
   final Revocations revocations;
   final Set<AttributeType> unique = new HashSet<>();
+
+  /** Those of them that a rule lets no server check by itself. */
+  final Set<AttributeType> strictlyUnique = new HashSet<>();
   final List<AuditRule> auditRules = new ArrayList<>();
   final List<CertificateRule> certificateRules = new ArrayList<>();
 
@@ -78,9 +83,12 @@ final class ConfigurationEntries {
     List<ReadRule> onReading = new ArrayList<>();
     for (Entry entry : Stream.concat(entries.stream(), strays.stream()).toList()) {
       if (entry.values(Types.OBJECT_CLASS.attr()).stream().anyMatch(Configuration::isUniqueRule)) {
-        entry
-            .values(RuleLimit.ATTRIBUTES.attr())
-            .forEach(name -> unique.add(ReadRule.type(name, directory.schema())));
+        List<AttributeType> types =
+            Lists.map(entry.values(RuleLimit.ATTRIBUTES.attr()), name -> ReadRule.type(name, directory.schema()));
+        unique.addAll(types);
+        if (!Bars.isTrue(entry.first(directory.schema().attr("ratchetCheckAlone")))) {
+          strictlyUnique.addAll(types);
+        }
       }
       if (AuditRule.read(entry, directory.schema()) instanceof AuditRule rule) {
         auditRules.add(rule);

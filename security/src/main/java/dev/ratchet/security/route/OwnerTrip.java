@@ -87,7 +87,7 @@ final class OwnerTrip implements OwnerRequest {
     }
     // A pipelined update starts once those before it have stamps, and must be checked against them.
     // One without a condition would beat other clients' earlier writes, so it must see those too.
-    long stamped = hasFallback() ? route.writer.lastStampedUsn() : requester.lastStampedUsn();
+    long stamped = need == OwnerNeed.FOR_CONDITION ? requester.lastStampedUsn() : route.writer.lastStampedUsn();
     SessionToken seen = replica.sessionToken(Math.max(directory.seenUsn(), stamped));
     long waited = requester.waitedMillis();
     long arrived = replica.timeMillis() - waited;

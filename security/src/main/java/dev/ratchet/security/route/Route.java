@@ -122,7 +122,7 @@ public final class Route implements AutoCloseable {
 
   CompletableFuture<WriteResult> makeHere(Caller caller, ServerWrite write, WriteOptions options) {
     return switch (write) {
-      case ServerWrite.GraceUse use -> GraceSignIns.save(use, options, writer);
+      case ServerWrite.GraceUse use -> GraceSignIns.save(use, options, writer, !options.needsOwner() || replica.owner().equals(OwnerHandle.ITSELF));
       case ServerWrite.NextCut cut -> writer.write(cut.update(), options, new CutGuard(cut));
       case ServerWrite.Command command -> end.make(caller, command.update(), options);
     };
@@ -134,7 +134,7 @@ public final class Route implements AutoCloseable {
         errand.caller().isAnonymous()
             ? OwnerNeed.NONE
             : OwnerNeed.of(
-                errand.write(), errand.options(), configuration.uniqueTypes(), directory.schema());
+                errand.write(), errand.options(), configuration);
     if (need == OwnerNeed.NONE || (watch.isLost() && need.yieldsTo(Routed.Miss.OUT_OF_REACH))) {
       return errand.makeHere(errand.options());
     }
@@ -144,9 +144,8 @@ public final class Route implements AutoCloseable {
         .thenCompose(routed -> {
           if (!(routed instanceof Routed.Miss miss && need.yieldsTo(miss))) {
             return completedFuture(routed);
-          } else if (miss == Routed.Miss.OUT_OF_REACH) {
-            watch.noteLoss();
           }
+          watch.noteLoss();
           return completedFuture(errand.options()).thenComposeAsync(errand::makeHere, pool);
         });
   }

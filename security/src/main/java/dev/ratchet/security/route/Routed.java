@@ -54,7 +54,7 @@ public sealed interface Routed {
         case OUT_OF_REACH ->
             Reply.of(
                 ResultCode.UNAVAILABLE,
-                "one server makes all conditional writes, and it or most voters are out of reach; nothing was written");
+                "one server makes all conditional writes and checks unique values, and it or most voters are out of reach; nothing was written");
         case TURNED_AWAY ->
             Reply.of(
                 ResultCode.UNAVAILABLE,

@@ -1,4 +1,6 @@
 package dev.ratchet.security.signin;
+import dev.ratchet.write.request.Refusal;
+import java.util.concurrent.CompletionException;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -39,7 +41,7 @@ public final class GraceSignIns {
     this.route = route;
   }
 
-  /** Takes one and returns how many are left, which is negative if there was none. */
+  /** Takes one and returns how many are left, which is negative if there was none. Fails as busy if the owner is in reach and does not count it. */
   CompletableFuture<Long> take(Entry account, byte[] stored, long limit, long expiredAt, long now) {
     if (limit == 0) {
       return CompletableFuture.completedFuture(-1L);
@@ -69,7 +71,22 @@ public final class GraceSignIns {
     }
     return route
         .apply(new ServerWrite.GraceUse(account.id(), account.dn(), time, expiredAt, limit))
-        .thenApply(result -> result.code().equals(ResultCode.ASSERTION_FAILED) ? -1 : left);
+        .thenApply(result -> {
+          if (result.code().equals(ResultCode.ASSERTION_FAILED)) {
+            return -1L;
+          } else if (!result.saved()) {
+            forget(account.id(), time);
+            throw new CompletionException(
+                Refusal.of(ResultCode.BUSY, "the grace login could not be counted; try again"));
+          }
+          return left;
+        });
+  }
+
+  private synchronized void forget(long account, String time) {
+    if (used.get(account) instanceof Taken taken) {
+      taken.times.remove(time);
+    }
   }
 
   synchronized void giveBack(long account) {
@@ -78,14 +95,22 @@ public final class GraceSignIns {
     }
   }
 
-  /** Fails with assertionFailed if the account has no sign-in left. */
+  /**
+   * Fails with assertionFailed if the account has no sign-in left. A server that is {@code alone}
+   * succeeds even if it saves nothing.
+   */
   public static CompletableFuture<WriteResult> save(
-      ServerWrite.GraceUse use, WriteOptions options, Writer writer) {
+      ServerWrite.GraceUse use, WriteOptions options, Writer writer, boolean alone) {
     return writer.write(
         use.update(),
         options,
         new OwnWrite(
-            use.account(), use.dn(), now -> saved(now, use.expiredAt()).count() < use.limit()));
+            use.account(), use.dn(), now -> saved(now, use.expiredAt()).count() < use.limit()))
+        .thenApply(result ->
+            !result.code().equals(ResultCode.ASSERTION_FAILED)
+                    && alone
+                ? new WriteResult(ResultCode.SUCCESS, null, "", result.usn(), null, null, null)
+                : result);
   }
 
   /** Those since then that the entry shows. */

@@ -104,6 +104,38 @@ class OwnersReachHistoriesTest {
     assertThat(fate).isCompletedWithValue(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"A", "B"})
+  void norWhileOneVoterIsDownAndAnotherHasRestarted(String down) {
+    Story story = Story.inSites(3, 1);
+    story.save("A", new SimSession(), CONDITIONAL);
+    story.server(down).crash();
+    story.seconds(5);
+    story.server("C").crash();
+    story.server("C").start();
+    story.seconds(5);
+    CompletableFuture<Fate> fate = submit(story, "C");
+    story.until(fate::isDone);
+
+    assertThat(fate.join()).isNotEqualTo(Fate.CHECKED_ALONE);
+  }
+
+  @Test
+  void norAfterAFreeze() {
+    Story story = Story.inSites(6, 3);
+    story.save("A", new SimSession(), CONDITIONAL);
+    story.seconds(15);
+    story.network("ABCDE F");
+    CompletableFuture<Fate> fate = submit(story, "F");
+    story.server("F").pause();
+    story.seconds(11);
+    story.cluster.heal();
+    story.server("F").resume();
+    story.until(fate::isDone);
+
+    assertThat(fate.join()).isNotEqualTo(Fate.CHECKED_ALONE);
+  }
+
   /** The hub and B share a fast line. Every other is slow. */
   private static Story withClinics(String clinic, String hub, int clinics, int seconds) {
     Story story = Story.inSites(2 * (2 + clinics), 2 + clinics);
