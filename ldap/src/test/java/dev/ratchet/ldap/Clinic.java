@@ -83,7 +83,7 @@ public final class Clinic implements AutoCloseable {
     open();
   }
 
-  private static LdapSettings plainSettings() {
+  static LdapSettings plainSettings() {
     return new LdapSettings(ANY_PORT, null, null, 2, Limits.DEFAULTS);
   }
 

@@ -1,4 +1,5 @@
 package dev.ratchet.ldap;
+import java.util.concurrent.CompletableFuture;
 
 import dev.ratchet.model.OwnerHandle;
 import dev.ratchet.model.OwnerRequest;
@@ -9,6 +10,9 @@ import java.util.function.Consumer;
 final class ScriptedOwner implements OwnerHandle {
   final AtomicInteger requests = new AtomicInteger();
   volatile Consumer<OwnerRequest> route = OwnerRequest::runHere;
+  /** What forwarded requests wait for, once they are admitted. */
+  volatile CompletableFuture<?> wave = CompletableFuture.completedFuture(true);
+
   private volatile Handler handler;
 
   @Override
@@ -25,7 +29,12 @@ final class ScriptedOwner implements OwnerHandle {
   /** Sends the request to this same server, as bytes, and as if from another. */
   void forward(OwnerRequest request) {
     if (request.encode() instanceof byte[] bytes) {
-      var _ = handler.carryOut(bytes, 0, request::isGivenUp).thenAccept(request::answered);
+      CompletableFuture<Boolean> over = new CompletableFuture<>();
+      CompletableFuture<byte[]> answer =
+          handler.refusalOf(bytes, over) instanceof byte[] refusal
+              ? CompletableFuture.completedFuture(refusal)
+              : wave.thenCompose(_ -> handler.carryOut(bytes, 0, request::isGivenUp));
+      var _ = answer.whenComplete((_, _) -> over.complete(true)).thenAccept(request::answered);
     } else {
       request.failed(false);
     }

@@ -1,4 +1,5 @@
 package dev.ratchet.model;
+import org.jspecify.annotations.Nullable;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -28,6 +29,13 @@ public interface OwnerHandle {
 
   /** Carries out other servers' requests. */
   interface Handler {
+    /**
+     * Runs on the replica's thread as a request arrives. Gives the answer to one that there is no
+     * room for, or else null, and keeps the room until {@code over} ends.
+     */
+    byte @Nullable [] refusalOf(byte[] request, CompletableFuture<?> over);
+
+
     /**
      * Runs on the replica's thread, and must not block. If the result fails, the sender hears that
      * the outcome is unknown.

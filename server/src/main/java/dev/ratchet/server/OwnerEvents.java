@@ -35,7 +35,7 @@ final class OwnerEvents implements OwnerHandle {
 
   @Override
   public void serve(Handler requests) {
-    events.post(_ -> owner.serve(incoming -> carryOut(incoming, requests)));
+    events.post(_ -> owner.serve(new Taker(requests, events)));
   }
 
   void retire() {
@@ -46,10 +46,22 @@ final class OwnerEvents implements OwnerHandle {
     return owner.hasRetired();
   }
 
-  private void carryOut(Owner.Incoming incoming, Handler requests) {
-    var _ =
-        requests
-            .carryOut(incoming.request(), incoming.ageMillis(), incoming::isWithdrawn)
-            .whenComplete((answer, _) -> events.post(_ -> incoming.answer(answer)));
+  private record Taker(Handler requests, EventQueue events) implements Owner.Taker {
+    @Override
+    public boolean admits(Owner.Incoming incoming) {
+      if (requests.refusalOf(incoming.request(), incoming.over()) instanceof byte[] refusal) {
+        incoming.answer(refusal);
+        return false;
+      }
+      return true;
+    }
+
+    @Override
+    public void carryOut(Owner.Incoming incoming) {
+      var _ =
+          requests
+              .carryOut(incoming.request(), incoming.ageMillis(), incoming::isWithdrawn)
+              .whenComplete((answer, _) -> events.post(_ -> incoming.answer(answer)));
+    }
   }
 }

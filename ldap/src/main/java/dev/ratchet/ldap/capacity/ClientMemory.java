@@ -8,15 +8,21 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The one budget for all that clients make the server hold: input, waiting and running requests,
  * searches between their pages, and unread results. Each quarter of it that is used takes something
- * more away from those who want much. A small request is never refused. Safe for any thread.
+ * more away from those who want much. A small request of the server's own clients is never refused. Safe for any thread.
  */
 public final class ClientMemory {
   /** Up to this much, a request or a result is small. */
   public static final int SMALL_BYTES = 128 << 10;
 
+  /** A write is held as it came, as it is parsed, as a change and as its intent. */
+  private static final int COPIES_OF_A_WRITE = 4;
+
+  private static final int WRITE_OVERHEAD_BYTES = 4 << 10;
+
   public final RoomQueue largeEntries = new RoomQueue();
 
   private final AtomicLong held = new AtomicLong();
+  private final AtomicLong passedOn = new AtomicLong();
   private final long quarter;
 
   public ClientMemory(long budget) {
@@ -68,6 +74,20 @@ public final class ClientMemory {
         return;
       }
     }
+  }
+
+  /**
+   * For a write that another server passes on, until {@code over} ends. Their senders cannot be
+   * made to wait as connections are, so together they get a quarter, and the rest are refused.
+   * Large ones must {@link #reserve} their room too, and so count here for only a part of it.
+   */
+  public void admitPassedOn(long bytes, CompletableFuture<?> over) throws LDAPException {
+    long share = Math.min(COPIES_OF_A_WRITE * bytes + WRITE_OVERHEAD_BYTES, quarter / 3);
+    if (passedOn.getAndUpdate(used -> used + share > quarter ? used : used + share) + share
+        > quarter) {
+      throw busy();
+    }
+    var _ = over.whenComplete((_, _) -> passedOn.addAndGet(-share));
   }
 
   public boolean hasRoomFor(long bytes) {

@@ -19,6 +19,11 @@ import java.util.function.Supplier;
 /** The LDAP requests that other servers pass to this one, as the owner. */
 public record ForwardedUpdates(ServingRun run) implements ClientRequests {
   @Override
+  public void admit(long bytes, CompletableFuture<?> over) throws LDAPException {
+    run.memory.admitPassedOn(bytes, over);
+  }
+
+  @Override
   public CompletableFuture<Routed.Answered> carryOut(
       Caller caller,
       byte[] message,

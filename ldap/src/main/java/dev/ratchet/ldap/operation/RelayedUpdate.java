@@ -134,6 +134,23 @@ public final class RelayedUpdate {
       byte[] message,
       byte @Nullable [] judged,
       Requester requester) {
+    CompletableFuture<Boolean> over = new CompletableFuture<>();
+    try {
+      run.memory.admitPassedOn(message.length, over);
+    } catch (LDAPException busy) {
+      return completedFuture(LdapReply.of(busy));
+    }
+    return completedFuture(message)
+        .thenCompose(_ -> carryOutAdmitted(run, caller, message, judged, requester))
+        .whenComplete((_, _) -> over.complete(true));
+  }
+
+  private static CompletableFuture<LdapReply> carryOutAdmitted(
+      ServingRun run,
+      Caller caller,
+      byte[] message,
+      byte @Nullable [] judged,
+      Requester requester) {
     if (NumberCheck.decode(message) instanceof NumberCheck check) {
       return CompletableFuture.supplyAsync(
           () -> LdapReply.of(check.answer(run.directory, run.replica)), run.pool);

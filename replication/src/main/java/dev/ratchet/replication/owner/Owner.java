@@ -1,4 +1,5 @@
 package dev.ratchet.replication.owner;
+import java.util.concurrent.CompletableFuture;
 
 import dev.ratchet.model.Change;
 import dev.ratchet.model.OwnerRequest;
@@ -30,12 +31,22 @@ import org.jspecify.annotations.Nullable;
 public final class Owner {
   private static final byte[] NO_ANSWER = {};
 
+  /** What this server does with other servers' requests, on the replica's thread. */
+  public interface Taker {
+    /** Comes before the request waits for anything. If false, the request has been answered. */
+    default boolean admits(Incoming incoming) {
+      return true;
+    }
+
+    void carryOut(Incoming incoming);
+  }
+
   /** Another server's request. */
   public final class Incoming {
     private final Peer sender;
     private final Forward forward;
     private volatile boolean withdrawn;
-    private Runnable closing = () -> {};
+    private final CompletableFuture<Boolean> over = new CompletableFuture<>();
 
     private Incoming(Peer sender, Forward forward) {
       this.sender = sender;
@@ -44,6 +55,11 @@ public final class Owner {
 
     public byte[] request() {
       return forward.request();
+    }
+
+    /** Completes once this server has let go of it. */
+    public CompletableFuture<?> over() {
+      return over;
     }
 
     /** It was sent no longer ago than this. */
@@ -67,7 +83,7 @@ public final class Owner {
 
     private void reply(Fate fate, byte[] answer) {
       unanswered.remove(this);
-      closing.run();
+      over.complete(true);
       if (!sender.isClosed()) {
         sender.send(new Forwarded(forward.id(), fate, answer));
       }
@@ -83,7 +99,7 @@ public final class Owner {
   private final PlainWrites plainWrites;
   private final OwnerSearch search;
   private final Forwarding forwarding;
-  private @Nullable Consumer<Incoming> handler;
+  private @Nullable Taker handler;
   private final Set<Incoming> unanswered = new LinkedHashSet<>();
   private boolean yields;
   private long resignedUsn;
@@ -106,7 +122,7 @@ public final class Owner {
   }
 
   /** From now on this server may be the owner. */
-  public void serve(Consumer<Incoming> requests) {
+  public void serve(Taker requests) {
     handler = requests;
     retired = false;
     forwarding.setClosed(false);
@@ -161,19 +177,25 @@ public final class Owner {
         && !yields
         && candidacy.tenure() instanceof Tenure tenure
         && tenure.mayWrite()) {
-      Consumer<Incoming> taker = handler;
-      incoming.closing =
+      hold(incoming, handler);
+    } else {
+      incoming.turnAway();
+    }
+  }
+
+  private void hold(Incoming incoming, Taker taker) {
+    if (taker.admits(incoming)) {
+      Runnable closing =
           plainWrites.await(
               incoming.forward.notices(),
               caughtUp -> {
                 if (caughtUp) {
-                  taker.accept(incoming);
+                  taker.carryOut(incoming);
                 } else {
                   incoming.turnAway();
                 }
               });
-    } else {
-      incoming.turnAway();
+      var _ = incoming.over.thenRun(closing);
     }
   }
 
@@ -224,6 +246,7 @@ public final class Owner {
   }
 
   public void abandon() {
+    unanswered.forEach(incoming -> incoming.over.cancel(false));
     writes.abandon();
     forwarding.abandon();
   }

@@ -13,6 +13,9 @@ import java.util.function.BiFunction;
  * The owner's front end, which reads the requests of other servers' clients and words the replies.
  */
 public interface ClientRequests {
+  /** Keeps room for a request of that size until {@code over} ends, or throws its refusal. */
+  default void admit(long bytes, CompletableFuture<?> over) throws LDAPException {}
+
   /** {@code maker} makes the write that the message asks for. */
   CompletableFuture<Routed.Answered> carryOut(
       Caller caller,

@@ -1,4 +1,5 @@
 package dev.ratchet.security.route;
+import org.jspecify.annotations.Nullable;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -38,6 +39,17 @@ final class OwnerService implements OwnerHandle.Handler {
     replica = route.replica;
     directory = route.directory;
     pauses = route.writer.pauses();
+  }
+
+  @Override
+  public byte @Nullable [] refusalOf(byte[] bytes, CompletableFuture<?> over) {
+    try {
+      clients.admit(bytes.length, over);
+      return null;
+    } catch (LDAPException busy) {
+      OwnerMail.Request mail = OwnerMail.Request.decode(bytes);
+      return new OwnerMail.Answer(mail.seen(), mail.caller(), false, false, Reply.of(busy)).encode();
+    }
   }
 
   @Override
