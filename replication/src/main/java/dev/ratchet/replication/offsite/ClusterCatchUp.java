@@ -1,4 +1,6 @@
 package dev.ratchet.replication.offsite;
+import java.util.function.Predicate;
+import java.util.function.BiConsumer;
 
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.replication.identity.LocalRun;
@@ -28,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A wave may follow a record of notices. Each server then answers once it shows that, and so
  * hands over all that it had journaled before. Where the wave enters a site, it waits until the
- * whole site does. A site that takes too long is only heard.
+ * whole site does. A site that the record does not reach for as long as one waits before it saves alone is only heard.
  *
- * <p>A server has one wave of its own under way at a time, and its callers share it.
+ * <p>A server's callers share its wave. While one lasts, another follows each second, which finds the lines that have filled up since.
  */
 final class ClusterCatchUp {
 
@@ -38,8 +40,14 @@ final class ClusterCatchUp {
   private static final class Wave {
     final Position name;
     final @Nullable Peer asker;
-    final long dueAt;
+    final long beganAt;
     final long noticeUsn;
+
+    /** The callers of this server's own wave. */
+    final List<WaveWaiter> waiters = new ArrayList<>(0);
+
+    /** This journal's end when its own wave had all answers. */
+    long showUsn = -1;
     final Set<Peer> asked = new HashSet<>();
 
     /** The answers whose changes have yet to come. */
@@ -73,11 +81,11 @@ final class ClusterCatchUp {
     /** Whether it has gone on without a line that is alive but full, here or further on. */
     boolean blocked;
 
-    Wave(Position name, long noticeUsn, @Nullable Peer asker, long dueAt) {
+    Wave(Position name, long noticeUsn, @Nullable Peer asker, long beganAt) {
       this.noticeUsn = noticeUsn;
       this.name = name;
       this.asker = asker;
-      this.dueAt = dueAt;
+      this.beganAt = beganAt;
     }
 
     boolean hasAll() {
@@ -97,13 +105,12 @@ final class ClusterCatchUp {
 
   private final List<Wave> direct = new ArrayList<>();
   private final List<WaveWaiter> next = new ArrayList<>();
-  private final List<WaveWaiter> current = new ArrayList<>();
-  private @Nullable Wave own;
+  private final List<Wave> own = new ArrayList<>();
   private long count;
+  private long lastBeganAt;
   private long nextNoticeUsn;
   private boolean twoSites;
   private boolean leftOut;
-  private long showUsn;
   private long syncedUsn;
   private long syncedAt;
 
@@ -125,7 +132,7 @@ final class ClusterCatchUp {
     }
     if (peer.run().equals(gather.wave().run()) && !peer.isInTree()) {
       Wave part =
-          new Wave(gather.wave(), gather.noticeUsn(), peer, self.now() + self.timing().question());
+          new Wave(gather.wave(), gather.noticeUsn(), peer, self.now());
       part.direct = true;
       direct.add(part);
     } else if (waves.containsKey(gather.wave())) {
@@ -144,7 +151,7 @@ final class ClusterCatchUp {
   }
 
   private Wave join(Position name, long noticeUsn, @Nullable Peer asker) {
-    Wave wave = new Wave(name, noticeUsn, asker, self.now() + self.timing().question());
+    Wave wave = new Wave(name, noticeUsn, asker, self.now());
     waves.put(name, wave);
     open.put(name, wave);
     return wave;
@@ -163,28 +170,47 @@ final class ClusterCatchUp {
     }
     unacknowledged.keySet().removeIf(Peer::isClosed);
     direct.removeIf(wave -> advance(wave, savedUsn, site));
-    if (own == null && next.isEmpty() && open.isEmpty() && waves.isEmpty()) {
+    if (own.isEmpty() && next.isEmpty() && open.isEmpty() && waves.isEmpty()) {
       return;
     }
-    if (own == null && !next.isEmpty()) {
-      current.addAll(next);
-      next.clear();
-      if (twoSites || nextNoticeUsn > 0) {
-        own = join(new Position(self.run(), ++count), nextNoticeUsn, null);
-        nextNoticeUsn = 0;
-        showUsn = -1;
-      } else {
-        finishWith(Set.of(self.settings().site()));
-      }
+    if (own.isEmpty() ? !next.isEmpty() : self.reached(lastBeganAt + ackMillis())) {
+      begin();
     }
     open.values().removeIf(wave -> advance(wave, savedUsn, site));
-    if (own != null) {
-      conclude(own);
-    }
+    own.forEach(this::conclude);
+    own.removeIf(wave -> wave.waiters.isEmpty());
     for (var oldest = waves.values().iterator();
-        oldest.hasNext() && self.now() > oldest.next().dueAt; ) {
+        oldest.hasNext() && self.now() - oldest.next().beganAt > longestMillis(); ) {
       oldest.remove();
     }
+  }
+
+  private void begin() {
+    List<WaveWaiter> waiters = List.copyOf(next);
+    next.clear();
+    lastBeganAt = self.now();
+    if (twoSites || nextNoticeUsn > 0) {
+      own.add(join(new Position(self.run(), ++count), nextNoticeUsn, null));
+      own.getLast().waiters.addAll(waiters);
+      nextNoticeUsn = 0;
+    } else {
+      Set<String> missed = sitesBut(Set.of(self.settings().site()));
+      waiters.forEach(waiter -> waiter.caughtUp(missed));
+      self.again();
+    }
+  }
+
+  private long ackMillis() {
+    return self.timing().question() / 3;
+  }
+
+  /** The slowest site that does not save alone needs almost three round trips to show a notice. */
+  private long longestMillis() {
+    return 3 * self.timing().silence();
+  }
+
+  private boolean hasLasted(Wave wave, long millis) {
+    return self.reached(wave.beganAt + millis);
   }
 
   /** Returns whether this server's part is over. */
@@ -210,7 +236,7 @@ final class ClusterCatchUp {
     }
     boolean waitsForNotice = waitsForNotice(wave, site);
     // The wave goes on without a quiet neighbour, and may then miss sites.
-    wave.answers.entrySet().removeIf(entry -> holds(entry.getKey(), entry.getValue(), wave));
+    wave.answers.entrySet().removeIf(entry -> holds(entry.getKey(), entry.getValue(), wave) || isBlocked(entry.getKey(), wave));
     wave.asked.removeIf(peer -> goesOnWithout(peer, wave));
     if (wave.asker == null && wave.hasAll() && !wave.leftTree) {
       askMissedSites(wave);
@@ -233,7 +259,7 @@ final class ClusterCatchUp {
     if (isNew && !wave.gathered && wave.asker instanceof Peer asker && acknowledges(asker)) {
       asker.send(new Gather(name, wave.noticeUsn));
     }
-    return wave.gathered || self.reached(wave.dueAt);
+    return wave.gathered || hasLasted(wave, longestMillis());
   }
 
   /** The smaller part of a split site may lack what the larger has saved, and must not name it. */
@@ -271,11 +297,15 @@ final class ClusterCatchUp {
       }
     }
     // Safety rule: lift-or-step.
+    if (wave.awaitsNotice && !wave.direct) {
+      return true;
+    }
     boolean waits =
         enters
             ? wave.heldUsn == 0 || wave.awaitsNotice
             : !leftOut && (wave.heldUsn == 0 || applier.appliedUsn() < wave.heldUsn);
-    return waits && !self.reached(wave.dueAt - self.timing().question() / 2);
+    // One that comes directly has spent that time on the tree already.
+    return waits && !hasLasted(wave, wave.direct ? self.timing().reach() : self.timing().silence());
   }
 
   private void noteNotice(Wave wave, boolean shown) {
@@ -294,19 +324,24 @@ final class ClusterCatchUp {
         && !wave.sites.contains(self.settings().site());
   }
 
+  private boolean goesOnWithout(Peer peer, Wave wave) {
+    return peer.isClosed()
+        || peer.quietMillis() > self.timing().quiet()
+        || (wave.leftTree && wave.sites.contains(peer.hello().site()))
+        || isBlocked(peer, wave);
+  }
+
   /**
    * One large change can fill a slow line for long, either way. No write is saved over it
-   * meanwhile.
+   * meanwhile. A notice is worth a longer wait, since a write without it may yet be undone.
    */
-  private boolean goesOnWithout(Peer peer, Wave wave) {
-    if (peer.isClosed()
-        || peer.quietMillis() > self.timing().quiet()
-        || (wave.leftTree && wave.sites.contains(peer.hello().site()))) {
-      return true;
-    }
+  private boolean isBlocked(Peer peer, Wave wave) {
     boolean blocked =
         unacknowledged.get(peer) instanceof Long askedAt
-            && self.reached(askedAt + self.timing().question() / 3);
+            && self.reached(askedAt + ackMillis())
+            && (wave.noticeUsn == 0
+                || self.reached(
+                    (wave.leftTree ? Math.min(askedAt, wave.beganAt) : askedAt) + self.timing().silence()));
     wave.blocked |= blocked;
     return blocked;
   }
@@ -364,19 +399,20 @@ final class ClusterCatchUp {
   }
 
   private void conclude(Wave wave) {
-    if (wave.gathered && showUsn < 0) {
-      showUsn = log.lastUsn();
+    if (wave.gathered && wave.showUsn < 0) {
+      wave.showUsn = log.lastUsn();
       log.hurryToWitnesses();
     }
     if (wave.gathered && wave.blocked && saveInEachOther(sitesBut(wave.sites))) {
-      fail(wave.sites);
-    } else if (wave.gathered && applier.appliedUsn() >= showUsn) {
-      if (wave.noticeUsn > 0 && sitesBut(wave.noticed).isEmpty()) {
-        current.forEach(WaveWaiter::noticed);
+      finish(wave, _ -> true, WaveWaiter::failed);
+    } else if (wave.gathered && applier.appliedUsn() >= wave.showUsn) {
+      if (wave.noticeUsn > 0) {
+        wave.waiters.forEach(waiter -> waiter.noticed(sitesBut(wave.noticed)));
       }
-      finishWith(wave.sites);
-    } else if (self.reached(wave.dueAt)) {
-      fail(wave.sites);
+      finish(wave, _ -> true, WaveWaiter::caughtUp);
+    } else if (hasLasted(wave, self.timing().question())) {
+      boolean due = hasLasted(wave, longestMillis());
+      finish(wave, waiter -> due || !waiter.isPatient(), WaveWaiter::failed);
     }
   }
 
@@ -389,26 +425,20 @@ final class ClusterCatchUp {
         .anyMatch(server -> sites.contains(server.site()) && witnesses.contains(server.address()));
   }
 
-  private void finishWith(Set<String> heardSites) {
-    Set<String> missed = sitesBut(heardSites);
-    finish(waiter -> waiter.caughtUp(missed));
-  }
-
-  private void fail(Set<String> heardSites) {
-    Set<String> missed = sitesBut(heardSites);
-    finish(waiter -> waiter.failed(missed));
-  }
-
-  private void finish(Consumer<WaveWaiter> answer) {
-    current.forEach(answer);
-    current.clear();
-    own = null;
-    self.again();
+  private void finish(
+      Wave wave, Predicate<WaveWaiter> chosen, BiConsumer<WaveWaiter, Set<String>> answer) {
+    for (WaveWaiter waiter : wave.waiters.stream().filter(chosen).toList()) {
+      answer.accept(waiter, sitesBut(wave.sites));
+      self.again();
+    }
+    wave.waiters.removeIf(chosen);
   }
 
   void abandon() {
-    current.addAll(next);
+    own.forEach(wave -> next.addAll(wave.waiters));
+    own.clear();
+    List<WaveWaiter> all = List.copyOf(next);
     next.clear();
-    fail(Set.of());
+    all.forEach(waiter -> waiter.failed(sitesBut(Set.of())));
   }
 }

@@ -8,11 +8,16 @@ import java.util.Set;
  * once.
  */
 public interface WaveWaiter {
+  /** Whether it waits for a slow site, and not just for as long as a question may take. */
+  default boolean isPatient() {
+    return false;
+  }
+
   /**
-   * Comes before {@link #caughtUp} if every site has shown the record that the wave followed, and
-   * this server has all that they showed before it.
+   * Comes before {@link #caughtUp} if the wave followed a record. Every site but these has shown
+   * it, and this server has all that they showed before it.
    */
-  default void noticed() {}
+  default void noticed(Set<String> missedSites) {}
 
   /**
    * It shows all that the other sites had acknowledged, apart from these, which it did not hear.

@@ -78,6 +78,11 @@ final class Announcer {
     return inherited;
   }
 
+  /** Whether its last record has closed all that it had opened. */
+  boolean isSilent() {
+    return open.isEmpty() && !changed;
+  }
+
   /** The notices under which a write may take its date. */
   List<WriteNotice> confirmed() {
     return confirmed.stream().flatMap(each -> each.notices.stream()).toList();

@@ -117,8 +117,12 @@ public final class Owner {
     search = new OwnerSearch(self, log.ledger(), peers, candidacy);
     plainWrites =
         new PlainWrites(
-            self, offSite, () -> candidacy.tenure() instanceof Tenure it ? it.announcer() : null);
+            self, offSite, this::announcer);
     forwarding = new Forwarding(self, peers, search, plainWrites);
+  }
+
+  private @Nullable Announcer announcer() {
+    return candidacy.tenure() instanceof Tenure it ? it.announcer() : null;
   }
 
   /** From now on this server may be the owner. */
@@ -204,7 +208,10 @@ public final class Owner {
     withdraw(it -> it.sender.isClosed());
     yields = !peers.isFit() && search.hasFitVoter();
     candidacy.advance(handler != null && maySave && !yields);
-    if ((handler == null || yields) && unanswered.isEmpty() && writes.isIdle()) {
+    if ((handler == null || yields)
+        && unanswered.isEmpty()
+        && writes.isIdle()
+        && (!maySave || !(announcer() instanceof Announcer it) || it.isSilent())) {
       if (maySave && candidacy.tenure() != null) {
         candidacy.resign();
         resignedUsn = log.lastUsn();

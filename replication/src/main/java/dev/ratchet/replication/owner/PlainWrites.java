@@ -1,4 +1,5 @@
 package dev.ratchet.replication.owner;
+import java.util.HashSet;
 
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.model.WriteNotice;
@@ -18,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds each request at the owner until that has every plain write which any site had acknowledged
- * when the request came. It goes on without a site only after missing it for as long as a site
- * waits before it saves alone. If every site has shown the request's notices by then, the write may
- * take its date.
+ * when the request came. Each site must also show the request's notices, so that the write may
+ * take its date. It goes on without another site only after missing it for as long as a site waits
+ * before it saves alone.
  */
 final class PlainWrites implements WaveWaiter {
   private record Held(SessionWaiter waiter, @Nullable Announcement notices, long since) {}
@@ -30,6 +31,7 @@ final class PlainWrites implements WaveWaiter {
   private final Supplier<@Nullable Announcer> announcer;
   private final Deque<Held> held = new ArrayDeque<>();
   private final Map<String, Long> missedSince = new HashMap<>();
+  private Set<String> unnoticed = Set.of();
   private boolean underWay;
   private boolean succeeded = true;
   private long beganAt;
@@ -64,7 +66,9 @@ final class PlainWrites implements WaveWaiter {
   void advance(boolean claims, boolean owns) {
     while (!held.isEmpty()) {
       boolean caughtUp = covered > 0 && succeeded && !underWay;
-      if (!caughtUp && self.now() - held.element().since <= self.timing().write()) {
+      boolean hopeful =
+          (covered > 0 && underWay) || self.now() - held.element().since <= self.timing().write();
+      if (!caughtUp && hopeful) {
         break;
       }
       covered = Math.max(0, covered - 1);
@@ -76,6 +80,7 @@ final class PlainWrites implements WaveWaiter {
     if (!underWay && isWaveDue(claims)) {
       underWay = true;
       beganAt = self.now();
+      unnoticed = Set.of();
       covered = held.size();
       publish();
       offSite.sendWave(this, hasNotices() ? recordUsn : 0);
@@ -115,26 +120,38 @@ final class PlainWrites implements WaveWaiter {
   }
 
   @Override
-  public void noticed() {
+  public boolean isPatient() {
+    return true;
+  }
+
+  @Override
+  public void noticed(Set<String> missedSites) {
+    unnoticed = missedSites;
     // Safety rule: lift-or-step.
-    held.stream()
-        .limit(covered)
-        .flatMap(it -> Stream.ofNullable(it.notices))
-        .forEach(Announcement::confirm);
+    if (missedSites.isEmpty()) {
+      held.stream()
+          .limit(covered)
+          .flatMap(it -> Stream.ofNullable(it.notices))
+          .forEach(Announcement::confirm);
+    }
   }
 
   @Override
   public void caughtUp(Set<String> missedSites) {
-    note(missedSites);
+    Set<String> lacking = new HashSet<>(missedSites);
+    lacking.addAll(unnoticed);
+    note(lacking);
     long silentFrom = self.now() - self.timing().silence();
-    end(offSite.isAlone() || missedSince.values().stream().allMatch(since -> since <= silentFrom));
+    end(
+        !lacking.contains(self.settings().site())
+            && (offSite.isAlone()
+                || missedSince.values().stream().allMatch(since -> since <= silentFrom)));
   }
 
   @Override
   public void failed(Set<String> missedSites) {
     note(missedSites);
-    // In one site the wave is only for the notices, and the leases show all that is saved.
-    end(!offSite.savesInTwoSites());
+    end(false);
   }
 
   private void note(Set<String> missedSites) {

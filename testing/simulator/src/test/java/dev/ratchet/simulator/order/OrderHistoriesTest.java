@@ -1,4 +1,6 @@
 package dev.ratchet.simulator.order;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
@@ -65,6 +67,40 @@ class OrderHistoriesTest {
 
     assertThat(judge(false)).isEqualTo(increment.number);
     assertThat(plain.result).isEqualTo(Result.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2000})
+  void andSoItDoesBesideASlowSite(int delayMillis) {
+    stranded();
+    far.losePower();
+    cluster.heal();
+    String slow = thirdSite();
+    cluster.world.wires.lengthenWan(
+        (a, b) -> a.equals(slow) || b.equals(slow) ? delayMillis * MILLISECOND : 0);
+    cluster.run(8 * SECOND);
+    for (int i = 0; i < 5; i++) {
+      assertThat(await(send(create(Kind.INCREMENT, CELL, owner))).result).isEqualTo(Result.SAVED);
+      cluster.run(500 * MILLISECOND);
+    }
+    assertThat(requests).filteredOn(Request::isConditional).allMatch(it -> it.noticed);
+    cluster.world.wires.lengthenWan(0);
+    far.start();
+
+    assertThat(judge(false)).isEqualTo(requests.getLast().number);
+  }
+
+  @Test
+  void anOwnerThatStopsClosesItsNoticesFirst() {
+    Machine mate = cluster.site(owner.site()).stream().filter(it -> it != owner).toList().getLast();
+    Request increment = send(create(Kind.INCREMENT, CELL, mate));
+    cluster.runUntil(() -> !far.replica().ledger().notices().all().isEmpty(), SECOND);
+    owner.retire();
+    await(increment);
+    cluster.run(2 * SECOND);
+
+    assertThat(increment.result).isEqualTo(Result.SAVED);
+    assertThat(far.replica().ledger().notices().all()).isEmpty();
   }
 
   @Test
@@ -242,6 +278,14 @@ class OrderHistoriesTest {
   @Test
   void randomRacesHaveOneOrder() {
     LongStream.rangeClosed(1, Long.getLong("seeds", 20)).forEach(seed -> new OrderSeed(seed).run());
+  }
+
+  private String thirdSite() {
+    return cluster.living().stream()
+        .map(Machine::site)
+        .filter(site -> !site.equals(owner.site()) && !site.equals(far.site()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private boolean isVoter(Machine server) {
