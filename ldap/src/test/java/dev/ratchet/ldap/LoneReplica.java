@@ -1,4 +1,5 @@
 package dev.ratchet.ldap;
+import dev.ratchet.model.DoubtedEntries;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.model.Change;
@@ -52,6 +53,7 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
   /** If it is set, the site shows everything, and only this change holds answers back. */
   volatile long doubtedUsn;
 
+  volatile DoubtedEntries doubted = DoubtedEntries.NONE;
   volatile boolean openedForReads;
   volatile boolean siteCatchesUp;
   volatile boolean holdsWaiters;
@@ -188,7 +190,7 @@ public final class LoneReplica implements ReplicaHandle, AutoCloseable {
 
   @Override
   public ReadStart startRead() {
-    return new ReadStart(passed, commonUsn);
+    return new ReadStart(passed, commonUsn, doubted);
   }
 
   /** A conditional write has passed the change, and all is common again. */

@@ -1,4 +1,5 @@
 package dev.ratchet.directory.published;
+import dev.ratchet.model.DoubtedEntries;
 
 import dev.ratchet.model.ReadStart;
 import dev.ratchet.store.Ids;
@@ -21,17 +22,20 @@ public final class Dependence implements RowWatch {
 
   private final StoreHistory history;
   private final ReadStart start;
+  private final PublishedState published;
   private long usn;
 
   /** It may depend on any change up to here, and on a later one only through {@link #changed}. */
   private long floorUsn;
 
   private @Nullable Ids changed;
+  private boolean showsDoubt;
   private boolean ofGroups;
   private boolean ignoresOtherMembers;
 
   /** The changes that were common at the start are of no interest. */
   public Dependence(PublishedState published, ReadStart start) {
+    this.published = published;
     history = published.history();
     this.start = start;
     usn = start.commonUsn();
@@ -71,6 +75,13 @@ public final class Dependence implements RowWatch {
 
   @Override
   public void read(long id) {
+    DoubtedEntries doubted = start.doubted();
+    if (!doubted.isEmpty() && !showsDoubt) {
+      // Every search below a unit reads that, and takes only its name.
+      showsDoubt =
+          doubted.values().contains(id)
+              || (!ofGroups && doubted.edited().contains(id) && isLeaf(id));
+    }
     if (mayGrow()) {
       long last = history.relinkedUsn(id);
       if (!ofGroups) {
@@ -84,6 +95,19 @@ public final class Dependence implements RowWatch {
     }
   }
 
+  private boolean isLeaf(long id) {
+    return ScopedValue.where(CURRENT, NONE).call(() -> published.tree().children(id, 1)).length == 0;
+  }
+
+  /** Says that this thread's read gives out or tests the values of an entry. */
+  public static void shows(long id) {
+    RowWatch watch = CURRENT.orElse(NONE);
+    watch.read(id);
+    if (watch instanceof Dependence dependence && !dependence.start.doubted().isEmpty()) {
+      dependence.showsDoubt |= dependence.start.doubted().edited().contains(id);
+    }
+  }
+
   private void noteChanged(long id, long lastUsn) {
     usn = Math.max(usn, lastUsn);
     changed = changed == null ? new Ids() : changed;
@@ -94,9 +118,14 @@ public final class Dependence implements RowWatch {
     }
   }
 
-  /** Whether any entry has changed since what the read is known to depend on. */
+  /** Whether it has met one of the {@link DoubtedEntries}. */
+  public boolean showsDoubt() {
+    return showsDoubt;
+  }
+
+  /** Whether any entry is in doubt, or has changed since what the read is known to depend on. */
   public boolean mayGrow() {
-    return history.editedAtUsn() > floorUsn;
+    return history.editedAtUsn() > floorUsn || !start.doubted().isEmpty();
   }
 
   /** The same for names and groups. */
@@ -123,7 +152,7 @@ public final class Dependence implements RowWatch {
   }
 
   /**
-   * Whether the read may show a write that has turned out never to count. To be asked once the read
+   * Whether the read may show a write that has turned out never to count, or stays in doubt. To be asked once the read
    * waits for nothing more.
    */
   public boolean restsOnPassedWrite() {
@@ -133,11 +162,11 @@ public final class Dependence implements RowWatch {
   /** The same for a read of the entries as they were between two USNs. */
   public boolean restsOnPassedWrite(long fromUsn, long toUsn) {
     // Safety rule: reads-wait-for-doubts.
-    return !start.passedSince().isEmpty()
+    return showsDoubt || (!start.passedSince().isEmpty()
         && start
             .passedSince()
             .anyShownAt(
                 fromUsn,
-                change -> change > start.commonUsn() && change <= toUsn && changes().test(change));
+                change -> change > start.commonUsn() && change <= toUsn && changes().test(change)));
   }
 }

@@ -196,14 +196,11 @@ final class HeldReplies {
     if (request.operation == RequestKind.BIND) {
       session.become(Caller.ANONYMOUS);
     }
-    return notShown();
+    return LdapReply.notShown();
   }
 
   static boolean waitsForSite(LdapReply reply) {
     return !BLIND.contains(reply.code);
   }
 
-  static LdapReply notShown() {
-    return new LdapReply(ResultCode.BUSY, "the rest of this site does not show the result yet");
-  }
 }

@@ -141,6 +141,11 @@ final class LongSearches {
           search.waitsForDisk() && session.isShed(search.request, queuedAt, now)
               ? new LdapReply(ResultCode.BUSY, Overload.REFUSAL)
               : dependence.watch(() -> search.runSlice(entries));
+      if (dependence.showsDoubt() && !search.neverEnds()) {
+        entries.remove(mark);
+        session.resume(search.request, () -> sliceDone(search, entries, mark, LdapReply.notShown()));
+        return;
+      }
       if (watchesItself || dependence.mayGrowByGroups()) {
         // Long lists of members take other ways to their names.
         dependence.onEverything();
@@ -178,7 +183,7 @@ final class LongSearches {
                       if (!counts) {
                         entries.remove(mark);
                       }
-                      sliceDone(search, entries, mark, counts ? reply : HeldReplies.notShown());
+                      sliceDone(search, entries, mark, counts ? reply : LdapReply.notShown());
                     })));
   }
 

@@ -164,4 +164,10 @@ public final class LdapReply {
     }
     out.end(envelope);
   }
+
+  public static LdapReply notShown() {
+    return new LdapReply(
+        ResultCode.BUSY,
+        "the result rests on a write that the rest of this site, or the coordinator, has yet to confirm");
+  }
 }

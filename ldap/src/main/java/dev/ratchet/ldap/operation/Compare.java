@@ -1,4 +1,5 @@
 package dev.ratchet.ldap.operation;
+import dev.ratchet.directory.published.Dependence;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
@@ -78,7 +79,8 @@ public final class Compare {
               request,
               access,
               entry -> {
-                trail.tests(equal, entry, false);
+                Dependence.shows(entry.id());
+ trail.tests(equal, entry, false);
                 return answer(
                     attr,
                     equal,

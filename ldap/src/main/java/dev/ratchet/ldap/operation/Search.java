@@ -149,6 +149,10 @@ public final class Search {
       Dependence dependence = run.dependence(request);
       LdapReply reply =
           run.diskWatch.read(limit, () -> dependence.watch(() -> advance(out, true, 0)));
+      if (dependence.showsDoubt() && !neverEnds()) {
+        out.remove(start);
+        reply = LdapReply.notShown();
+      }
       watched = reply == null ? null : dependence;
       return reply;
     } catch (ReadLimit.Exceeded e) {

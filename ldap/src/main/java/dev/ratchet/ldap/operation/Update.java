@@ -165,7 +165,7 @@ public final class Update {
           .thenApply(reply -> () -> reply);
     } else if (routed instanceof Routed.Here(WriteResult result)
         && (result.preRead() != null ? result.preRead() : result.postRead()) instanceof Entry shown
-        && (result.usn() > run.replica.commonUsn() || !readStart.passedSince().isEmpty())) {
+        && (result.usn() > run.replica.commonUsn() || readStart.hasDoubts())) {
       return completedFuture(result)
           .thenComposeAsync(_ -> replyAfterDoubts(result, shown), run.pool)
           .thenApply(reply -> () -> reply);
@@ -180,8 +180,10 @@ public final class Update {
   private CompletableFuture<LdapReply> replyAfterDoubts(WriteResult result, Entry shown) {
     // Safety rule: reads-wait-for-doubts.
     Dependence dependence = run.directory.dependence(readStart);
-    dependence.read(shown.id());
-    LdapReply reply = dependence.watch(() -> replyWithEntries(result));
+    LdapReply reply = dependence.watch(() -> {
+      Dependence.shows(shown.id());
+      return replyWithEntries(result);
+    });
     CompletableFuture<Boolean> counts = new CompletableFuture<>();
     long usn = Math.min(dependence.usn(), result.usn());
     run.replica.awaitCommon(usn, SessionWaiter.restingOn(dependence.changes(), counts::complete));

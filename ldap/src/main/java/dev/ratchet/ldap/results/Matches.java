@@ -129,7 +129,7 @@ public final class Matches {
     Entry next = sorted == null ? cursor.next() : sorted.next(access);
     if (next != null) {
       // A scan does not ask the store for single entries.
-      RowWatch.CURRENT.orElse(RowWatch.NONE).read(next.id());
+      Dependence.shows(next.id());
     }
     return next;
   }

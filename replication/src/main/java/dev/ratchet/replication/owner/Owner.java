@@ -204,7 +204,7 @@ public final class Owner {
   }
 
   /** Comes after the sequencer, so that the voters hear of a write in the turn of its stamp. */
-  public void advance(boolean maySave) {
+  public void advance(boolean maySave, boolean readsAwaitOwner) {
     withdraw(it -> it.sender.isClosed());
     yields = !peers.isFit() && search.hasFitVoter();
     candidacy.advance(handler != null && maySave && !yields);
@@ -224,6 +224,9 @@ public final class Owner {
     search.advance();
     forwarding.advance();
     settleWhatIsLeft();
+    if (readsAwaitOwner) {
+      var _ = search.find();
+    }
     plainWrites.advance(candidacy.isClaiming(), candidacy.tenure() != null);
   }
 
@@ -235,7 +238,7 @@ public final class Owner {
       return;
     }
     Object oldest = open.isEmpty() ? notices : open.getFirst().stamp();
-    // Nothing waits long for a notice, so it deposes no owner whose request may still get through.
+    // A notice that no read waits for deposes no owner whose request may still get through.
     long patience = open.isEmpty() ? self.timing().owner().answer() : self.timing().owner().poll();
     if (!Objects.equals(oldest, unfinished)) {
       unfinished = oldest;

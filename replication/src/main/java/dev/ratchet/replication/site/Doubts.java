@@ -1,4 +1,5 @@
 package dev.ratchet.replication.site;
+import dev.ratchet.model.DoubtedEntries;
 
 import dev.ratchet.model.Cell;
 import dev.ratchet.model.Change;
@@ -55,6 +56,12 @@ public final class Doubts {
     private final Set<WriteNotice> awaited = new HashSet<>();
     private boolean passed;
 
+    /** Whether it has lasted so long that only its entries are barred, and no answer waits. */
+    private boolean standing;
+
+    /** Whether its client has waited for long enough. */
+    private boolean givenUp;
+
     /** That of the last record that bore on it. */
     private long settledUsn;
 
@@ -64,7 +71,12 @@ public final class Doubts {
       this.since = since;
     }
 
+    /** What its client is told. */
     public Fate fate() {
+      return givenUp ? Fate.PASSED : knownFate();
+    }
+
+    private Fate knownFate() {
       return passed ? Fate.PASSED : awaited.isEmpty() ? Fate.CLEAR : Fate.OPEN;
     }
 
@@ -72,6 +84,7 @@ public final class Doubts {
     private Doubt remainder() {
       Doubt rest = new Doubt(stamp, cells, since);
       rest.awaited.addAll(awaited);
+      rest.standing = standing;
       return rest;
     }
 
@@ -130,6 +143,7 @@ public final class Doubts {
   private boolean heardAtGate;
   private boolean begun;
   private boolean asking;
+  private int standingCount;
   private long nextAskAt;
   private long writeUsn = -1;
   private long provenUsn = -1;
@@ -178,7 +192,8 @@ public final class Doubts {
         return;
       }
       begun = true;
-      scannedUsn = Math.max(0, applier.appliedUsn() - (heardAtGate ? GATE_CHANGES : 0));
+      boolean mayRace = heardAtGate || !notices.all().isEmpty();
+      scannedUsn = Math.max(0, applier.appliedUsn() - (mayRace ? GATE_CHANGES : 0));
     }
     prove(commonUsn);
     if (records.isEmpty() && notices.all().isEmpty()) {
@@ -266,38 +281,61 @@ public final class Doubts {
   }
 
   /**
-   * Lets the answers go that rest on no doubt. Sign-ins cannot wait for an owner that is out of
-   * reach, so a doubt that finds no end holds up only its own write.
+   * Lets the answers go that rest on no doubt. The site cannot wait for an owner that is out of
+   * reach, so a doubt that finds no end bars the entries that it has written.
    *
    * @param unbound an operator has said that this server answers whatever it lacks
    */
   void release(boolean unbound, boolean alone) {
     List<Long> doubtedUsns = new ArrayList<>(0);
+    List<Long> barredUsns = new ArrayList<>(0);
     for (var each = doubts.entrySet().iterator(); each.hasNext(); ) {
       var next = each.next();
-      if (next.getValue().fate() == Fate.PASSED && next.getValue().settledUsn <= judgedUsn) {
+      if (next.getValue().passed && next.getValue().settledUsn <= judgedUsn) {
         answers.refuse(next.getKey(), next.getValue().settledUsn);
         // Safety rule: reads-wait-for-doubts.
         next.setValue(next.getValue().remainder());
       }
       Doubt doubt = next.getValue();
       long waited = self.now() - doubt.since;
-      if (doubt.fate() == Fate.CLEAR) {
+      if (doubt.knownFate() == Fate.CLEAR) {
         each.remove();
-      } else if (waited > self.timing().write()) {
-        doubt.passed = true;
-        each.remove();
-        self.again();
-      } else if (!alone && waited <= self.timing().silence()) {
+      } else if (!doubt.standing && !alone && waited <= self.timing().silence()) {
         // Safety rule: reads-wait-for-doubts.
         doubtedUsns.add(next.getKey());
+      } else if (!doubt.standing) {
+        doubt.standing = true;
+        barredUsns.add(next.getKey());
+      } else if (!doubt.givenUp && waited > self.timing().write()) {
+        doubt.givenUp = true;
+        self.again();
       }
     }
+    bar(unbound ? 0 : doubts.size() - doubtedUsns.size(), barredUsns);
     if (unbound || doubtedUsns.isEmpty()) {
       answers.advance(unbound ? Long.MAX_VALUE : judgedUsn);
     } else {
       answers.advance(Math.min(judgedUsn, doubtedUsns.getFirst() - 1));
       answers.advanceAround(doubtedUsns, judgedUsn);
     }
+  }
+
+  private void bar(int count, List<Long> newUsns) {
+    if (count != standingCount || !newUsns.isEmpty()) {
+      standingCount = count;
+      // Safety rule: reads-wait-for-doubts.
+      answers.doubt(
+          DoubtedEntries.of(
+              doubts.values().stream()
+                  .filter(doubt -> doubt.standing && count > 0)
+                  .flatMap(doubt -> doubt.cells.stream())
+                  .toList()));
+      newUsns.forEach(usn -> answers.refuse(usn, Long.MAX_VALUE));
+    }
+  }
+
+  /** Whether any entry is barred until an owner closes a notice. */
+  boolean anyStanding() {
+    return standingCount > 0;
   }
 }

@@ -1,4 +1,5 @@
 package dev.ratchet.replication.site;
+import dev.ratchet.model.DoubtedEntries;
 
 import dev.ratchet.model.PassedWrites;
 import dev.ratchet.model.ReadStart;
@@ -25,6 +26,9 @@ final class HeldAnswers {
   private volatile long commonUsn = -1;
   private volatile PassedWrites passed = new PassedWrites();
 
+  /** It is set before the other two move, and read after them. */
+  private volatile DoubtedEntries doubted = DoubtedEntries.NONE;
+
   HeldAnswers(LocalRun self) {
     this.self = self;
   }
@@ -36,7 +40,7 @@ final class HeldAnswers {
 
   /** Safe on any thread. */
   ReadStart startRead() {
-    return new ReadStart(passed, commonUsn);
+    return new ReadStart(passed, commonUsn, doubted);
   }
 
   /** What the next answer waits for, or -1. */
@@ -71,6 +75,11 @@ final class HeldAnswers {
   void refuse(long changeUsn, long untilUsn) {
     passed = passed.add(changeUsn, untilUsn);
     finish(false, it -> it.usn < untilUsn && it.restsOn(changeUsn));
+  }
+
+  /** The reads that start from now on are refused if they meet these. */
+  void doubt(DoubtedEntries entries) {
+    doubted = entries;
   }
 
   void expire() {

@@ -150,6 +150,11 @@ public final class Site implements Pacing {
     return doubts.take(usn);
   }
 
+  /** Whether reads of some entry are refused until an owner closes a notice. */
+  public boolean awaitsOwner() {
+    return doubts.anyStanding();
+  }
+
   /** An answer may depend on the journal up to here. Safe on any thread. */
   public long commonUsn() {
     return doubts.answers.commonUsn();

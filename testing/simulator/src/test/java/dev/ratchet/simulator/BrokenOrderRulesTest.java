@@ -58,6 +58,10 @@ class BrokenOrderRulesTest extends BrokenRules {
             "aWriteUnderTheNoticesOfTwoOwnersIsNotReadUntilTheSecondHasDecided",
             new Patch("Doubts", "rest.awaited.addAll(awaited);", "")),
         order(
+            "they are refused while the doubt lasts",
+            "norIsItReadWhileACutKeepsTheOwnersWordAway",
+            new Patch("HeldAnswers", "doubted = entries;", "")),
+        order(
             "only a read that does not rest on such a write goes ahead",
             PASSED,
             new Patch("HeldAnswers", "&& doubtedUsns.stream().noneMatch(it::restsOn)", "")));

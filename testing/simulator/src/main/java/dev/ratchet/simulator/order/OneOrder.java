@@ -27,9 +27,6 @@ public final class OneOrder {
 
     /** Whether a site may have been too slow to show its notice. */
     boolean unannounced(Request conditional);
-
-    /** Whether a read may have given up waiting for the owner's word on that write. */
-    boolean undecided(Request plain, Request read);
   }
 
   private record Point(long left, int value) {}
@@ -121,7 +118,7 @@ public final class OneOrder {
     Request write = writes.stream().filter(it -> it.number == seen).findFirst().orElse(null);
     if (write == null && seen != Stored.FIRST) {
       throw new Violation(NAME, "the refused write " + seen + " was read");
-    } else if (write == null || excuses.undecided(write, read)) {
+    } else if (write == null) {
       return;
     }
     required |= bit(seen);

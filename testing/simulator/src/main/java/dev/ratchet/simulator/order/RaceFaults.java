@@ -178,14 +178,6 @@ final class RaceFaults implements OneOrder.Excuses {
         && troubles.stream().anyMatch(it -> it.touches(conditional.sentAt, conditional.stampedAt));
   }
 
-  @Override
-  public boolean undecided(Request plain, Request read) {
-    return plain.kind != Kind.READ
-        && plain.result == Result.UNKNOWN
-        && read.endedAt - plain.stampedAt >= SILENCE
-        && troubles.stream().anyMatch(it -> it.touches(plain.stampedAt, read.endedAt));
-  }
-
   private int pick(int... choices) {
     return choices[random.nextInt(choices.length)];
   }

@@ -153,7 +153,9 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
           }
         };
     long usn = process.store.lastEditUsn();
-    if (usn <= replica.commonUsn()) {
+    if (!replica.startRead().doubted().isEmpty()) {
+      reply.finish(false);
+    } else if (usn <= replica.commonUsn()) {
       reply.finish(true);
     } else {
       replica.awaitCommon(usn, reply);

@@ -135,6 +135,38 @@ class OrderHistoriesTest {
   }
 
   @Test
+  void norIsItReadWhileACutKeepsTheOwnersWordAway() {
+    Request plain = stranded();
+    Request increment = send(create(Kind.INCREMENT, CELL, owner));
+    cluster.runUntil(() -> increment.stampedAt <= cluster.now(), 10 * SECOND);
+    cluster.heal();
+    cluster.isolate(cluster.site(far.site()));
+    for (int turn = 0; turn < 30; turn++) {
+      cluster.site(far.site()).forEach(this::read);
+      cluster.run(SECOND);
+    }
+    assertThat(far.replica().commonUsn()).isGreaterThanOrEqualTo(far.replica().ledger().lastWriteUsn());
+    cluster.heal();
+
+    assertThat(judge(false)).isEqualTo(increment.number);
+    assertThat(plain.result).isEqualTo(Result.UNKNOWN);
+    assertThat(await(read(far)).result).isEqualTo(Result.SAVED);
+  }
+
+  @Test
+  void aWriteInDoubtHasADeadOwnerReplacedAtOnce() {
+    send(create(Kind.PLAIN, CELL, far));
+    cluster.run(50 * MILLISECOND);
+    send(create(Kind.INCREMENT, CELL, owner));
+    cluster.run(75 * MILLISECOND);
+    owner.crash();
+    cluster.run(15 * SECOND);
+
+    assertThat(far.replica().ledger().notices().all()).isEmpty();
+    assertThat(await(read(far)).result).isEqualTo(Result.SAVED);
+  }
+
+  @Test
   void aWriteUnderTheNoticesOfTwoOwnersIsNotReadUntilTheSecondHasDecided() {
     Request plain = stranded();
     Machine mate = cluster.site(owner.site()).stream().filter(it -> it != owner).toList().getLast();
@@ -339,11 +371,6 @@ class OrderHistoriesTest {
           @Override
           public boolean unannounced(Request conditional) {
             return siteWasCutOff;
-          }
-
-          @Override
-          public boolean undecided(Request plain, Request read) {
-            return false;
           }
         });
     return last;
