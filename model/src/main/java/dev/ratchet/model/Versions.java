@@ -10,7 +10,25 @@ public final class Versions {
   /** In less time than this, no client gives a write up and saves another in a different site. */
   public static final long GIVING_UP_MILLIS = 120;
 
+  /** Each write of a value adds one to a version that counts milliseconds, so it can run ahead. */
+  private static final long MOST_LEAD_MILLIS = 50;
+
+  /** A greater lead comes from a wrong clock, and is not worth waiting for. */
+  private static final long OTHER_CLOCKS_LEAD_MILLIS = 500;
+
   private Versions() {}
+
+  /** Whether a write must wait for the clock before it takes that version. */
+  public static boolean isTooSoon(long version, long nowMillis) {
+    long lead = version - nowMillis;
+    return lead > MOST_LEAD_MILLIS && lead <= OTHER_CLOCKS_LEAD_MILLIS;
+  }
+
+  /** The {@link Write#leadMillis} of one that has taken it. */
+  public static long awaitedLead(long version, long nowMillis) {
+    long lead = version - nowMillis;
+    return lead > 0 && lead <= MOST_LEAD_MILLIS ? lead : 0;
+  }
 
   /**
    * The time by which a write is ordered, and by which others tell whether it is newer. A plain

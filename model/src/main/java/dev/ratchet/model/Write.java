@@ -26,6 +26,14 @@ public interface Write {
     return 0;
   }
 
+  /**
+   * By how much its version was ahead of the clock. Its answer waits for so long, so that no write
+   * which is sent afterwards has a lower one.
+   */
+  default long leadMillis() {
+    return 0;
+  }
+
   /** Whether only the {@link OwnerHandle owner} may make it. */
   default boolean needsOwner() {
     return false;

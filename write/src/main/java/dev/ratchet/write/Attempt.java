@@ -37,15 +37,6 @@ import org.jspecify.annotations.Nullable;
  * makes it start again once that is shown.
  */
 final class Attempt implements Write {
-  /**
-   * Each write of a value adds one to a version that counts milliseconds. It waits rather than take
-   * that further ahead of the clock, where it would beat later writes on other servers.
-   */
-  private static final long MOST_LEAD_MILLIS = 50;
-
-  /** A greater lead comes from a wrong clock or from a lock, and is not worth waiting for. */
-  private static final long OTHER_CLOCKS_LEAD_MILLIS = 500;
-
   private record Accepted(byte[] payload, List<Op> ops) {}
 
   private final Writer writer;
@@ -68,6 +59,7 @@ final class Attempt implements Write {
   private @Nullable Accepted accepted;
   private long usn;
   private long intentUsn;
+  private long leadMillis;
   private @Nullable Entry preRead;
   private @Nullable Entry edited;
   private @Nullable PostRead postRead;
@@ -161,6 +153,11 @@ final class Attempt implements Write {
   }
 
   @Override
+  public long leadMillis() {
+    return leadMillis;
+  }
+
+  @Override
   public long bytes() {
     return Writer.valueBytes(job.update());
   }
@@ -236,10 +233,10 @@ final class Attempt implements Write {
                 job.guard().version(before, seen, 0), job.options().backdatedTo().getAsLong())
             : job.guard()
                 .version(before, seen, Versions.ofChange(date, seen, noticed(checked, draft)));
-    long lead = version - draft.timeMillis();
-    if (lead > MOST_LEAD_MILLIS && lead <= OTHER_CLOCKS_LEAD_MILLIS) {
+    if (Versions.isTooSoon(version, draft.timeMillis())) {
       return new Verdict.TooSoon();
     }
+    leadMillis = Versions.awaitedLead(version, draft.timeMillis());
     List<Edit> edits = checked.edits();
     long number = Draft.NO_ID;
     if (before == null || !checked.numbers().isEmpty()) {

@@ -24,6 +24,11 @@ final class OwnedWrites {
     }
 
     @Override
+    public long leadMillis() {
+      return write.leadMillis();
+    }
+
+    @Override
     public void enters(RequestStage stage) {
       write.enters(stage);
     }

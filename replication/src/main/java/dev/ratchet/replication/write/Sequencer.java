@@ -48,8 +48,9 @@ public final class Sequencer implements Write.Draft {
 
   private record Finished(Write write, Outcome outcome) {}
 
-  /** A write that is saved, and waits for the owner's word on a race. */
-  private record Doubted(Write write, long usn, Outcome outcome, Doubts.Doubt doubt) {}
+  /** A write that is saved, and may wait for the clock, or for the owner's word on a race. */
+  private record Saved(
+      Write write, long usn, Outcome outcome, long dueAt, Doubts.@Nullable Doubt doubt) {}
 
   private final LocalRun self;
   private final Log log;
@@ -66,7 +67,7 @@ public final class Sequencer implements Write.Draft {
   private final Deque<Waiting> forClock = new ArrayDeque<>();
   private final PriorityQueue<Waiting> forShowing = new PriorityQueue<>();
   private final Deque<Waiting> forSite = new ArrayDeque<>();
-  private final List<Doubted> inDoubt = new ArrayList<>();
+  private final List<Saved> unsettled = new ArrayList<>();
   private final List<Finished> finished = new ArrayList<>();
   private long submitted;
   private long leaps;
@@ -133,8 +134,8 @@ public final class Sequencer implements Write.Draft {
         && site.isSaved(forSite.element().usn)) {
       saved(forSite.remove(), saved);
     }
-    if (!inDoubt.isEmpty()) {
-      inDoubt.removeIf(this::isSettled);
+    if (!unsettled.isEmpty()) {
+      unsettled.removeIf(this::isSettled);
     }
     if (pools.reserve() > 0) {
       again.addAll(forIds);
@@ -161,17 +162,24 @@ public final class Sequencer implements Write.Draft {
   }
 
   private void saved(Waiting waiting, Outcome outcome) {
-    if (site.takeDoubt(waiting.usn) instanceof Doubts.Doubt doubt) {
+    Doubts.Doubt doubt = site.takeDoubt(waiting.usn);
+    long dueAt = waiting.since + waiting.write.leadMillis();
+    if (doubt != null) {
       waiting.write.enters(RequestStage.OWNER);
-      inDoubt.add(new Doubted(waiting.write, waiting.usn, outcome, doubt));
-    } else {
+    }
+    if (doubt == null && self.reached(dueAt)) {
       finished.add(new Finished(waiting.write, outcome));
+    } else {
+      unsettled.add(new Saved(waiting.write, waiting.usn, outcome, dueAt, doubt));
     }
   }
 
   /** One that was saved alone may have reached another site while it waited. */
-  private boolean isSettled(Doubted saved) {
-    return switch (saved.doubt.fate()) {
+  private boolean isSettled(Saved saved) {
+    if (!self.reached(saved.dueAt)) {
+      return false;
+    }
+    return switch (saved.doubt == null ? Doubts.Fate.CLEAR : saved.doubt.fate()) {
       case OPEN -> false;
       case CLEAR ->
           finished.add(
@@ -314,8 +322,8 @@ public final class Sequencer implements Write.Draft {
       queue.forEach(waiting -> waiting.write.finish(Outcome.UNKNOWN));
       queue.clear();
     }
-    inDoubt.forEach(doubted -> doubted.write.finish(Outcome.UNKNOWN));
-    inDoubt.clear();
+    unsettled.forEach(saved -> saved.write.finish(Outcome.UNKNOWN));
+    unsettled.clear();
     finished.forEach(done -> done.write.finish(Outcome.UNKNOWN));
     finished.clear();
   }

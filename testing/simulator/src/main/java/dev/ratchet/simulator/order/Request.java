@@ -78,6 +78,7 @@ final class Request implements Script {
   long mostError;
   Consumer<Machine> onStamp = _ -> {};
   private long arrivedMillis;
+  private long leadMillis;
   private boolean conditionFailed;
 
   Request(
@@ -184,6 +185,7 @@ final class Request implements Script {
     }
     found = value;
     noticed = shown >= date;
+    leadMillis = Versions.awaitedLead(version, now);
     stampedAt = machine.now();
     onStamp.accept(machine);
     SimEdit.Kind made = isByOwner() ? SimEdit.Kind.CONDITIONAL : SimEdit.Kind.MODIFY;
@@ -208,6 +210,11 @@ final class Request implements Script {
 
   static Cell whole(Cell cell) {
     return new Cell(cell.entry(), cell.attribute(), Cell.ALL);
+  }
+
+  @Override
+  public long leadMillis() {
+    return leadMillis;
   }
 
   @Override

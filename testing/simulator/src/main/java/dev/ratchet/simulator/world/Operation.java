@@ -163,6 +163,11 @@ final class Operation implements Write, SessionWaiter, OwnerRequest {
   }
 
   @Override
+  public long leadMillis() {
+    return request.script instanceof Script script ? script.leadMillis() : 0;
+  }
+
+  @Override
   public long bytes() {
     return request.payloadBytes;
   }

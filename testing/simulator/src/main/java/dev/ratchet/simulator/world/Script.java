@@ -21,4 +21,7 @@ public interface Script {
 
   /** The outcome is null for a read, and for a write that never came to its check. */
   void answered(Machine machine, boolean success, Write.@Nullable Outcome outcome);
+
+  /** See {@link dev.ratchet.model.Write#leadMillis}. */
+  long leadMillis();
 }

@@ -1,4 +1,5 @@
 package dev.ratchet.simulator.order;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 
@@ -238,6 +239,23 @@ class OrderHistoriesTest {
     await(send(late));
 
     assertThat(judge(false)).isEqualTo(newer.number);
+  }
+
+  @Test
+  void aBurstIsAnsweredOnlyOnceTheClockHasReachedItsVersions() {
+    Machine third = cluster.site(thirdSite()).getFirst();
+    cluster.isolate(cluster.site(far.site()));
+    cluster.run(8 * SECOND);
+    await(send(create(Kind.PLAIN, OTHER, far)));
+    Stream.generate(() -> send(create(Kind.PLAIN, CELL, far)))
+        .limit(45)
+        .toList()
+        .forEach(this::await);
+    cluster.run(5 * MILLISECOND);
+    Request last = await(send(create(Kind.PLAIN, CELL, third)));
+    cluster.settle();
+
+    assertThat(Stored.at(owner, cluster.world.facts).last(CELL).request()).isEqualTo(last.number);
   }
 
   @Test
