@@ -1,4 +1,5 @@
 package dev.ratchet.security;
+import org.junit.jupiter.params.provider.CsvSource;
 
 import static dev.ratchet.write.fixture.WritableStore.ADMIN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
@@ -94,6 +95,29 @@ class SharedGuessesTest extends TwoServers {
     while (server.values(BOB, "pwdAccountLockedTime").isEmpty()) {
       Thread.sleep(5);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  @Timeout(60)
+  void itIsThenOrderedByItsLastGuess(boolean resetIsLater, boolean wasLockedForGood) throws Exception {
+    if (wasLockedForGood) {
+      server.save(set(BOB, "pwdAccountLockedTime", "000001010000Z"), set(BOB, "pwdAccountLockedTime", ""));
+      heal();
+    }
+    pass(1000);
+    server.core.witnessed = false;
+    other.core.pass(resetIsLater ? 2000 : -500);
+    other.save(set(BOB, "userPassword", hash("new")));
+    server.guess(BOB, 20);
+    server.core.pass(3000);
+    server.core.witnessed = true;
+    while (server.values(BOB, "pwdAccountLockedTime").isEmpty()) {
+      Thread.sleep(5);
+    }
+    heal();
+
+    assertThat(List.of(server, other)).map(each -> each.signsIn(BOB, "new")).containsOnly(resetIsLater);
   }
 
   @Test

@@ -74,7 +74,7 @@ public final class LaterLockout {
       String start = Times.text(mark.stamp().timeMillis());
       return AttributeState.Whole.of(LOCK, List.of(start.getBytes(UTF_8)), mark.stamp());
     }
-    if (isLater(lockout, lock)) {
+    if (lockout.stamp().timeMillis() > dateOf(lock, state) && !isOneWrite(lockout, lock)) {
       List<byte[]> start =
           lockout.values().stream()
               .map(value -> text(value).split("#", 2)[0].getBytes(UTF_8))
@@ -82,6 +82,19 @@ public final class LaterLockout {
       return AttributeState.Whole.of(LOCK, start, lockout.stamp());
     }
     return null;
+  }
+
+  /** A lockout that was saved late has its beginning as the version of its mark. */
+  private static long dateOf(AttributeState.Whole lock, EntryState state) {
+    long saved = lock.stamp().timeMillis();
+    return state.attribute(LOCKOUT_MARK) instanceof AttributeState.Whole mark && isOneWrite(mark, lock)
+        ? Math.min(saved, mark.version())
+        : saved;
+  }
+
+  private static boolean isOneWrite(AttributeState.Whole one, AttributeState.Whole other) {
+    return one.stamp().origin().equals(other.stamp().origin())
+        && one.stamp().originUsn() == other.stamp().originUsn();
   }
 
   private static boolean isLater(AttributeState.Whole one, AttributeState.Whole other) {

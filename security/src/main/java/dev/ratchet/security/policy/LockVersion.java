@@ -86,6 +86,14 @@ public final class LockVersion {
         : edit;
   }
 
+  /** Orders the end of a lockout by when that began, however much later it is saved. */
+  public static Edit datingEnd(Edit edit, Entry current, long dateMillis) {
+    return edit instanceof Edit.Replace(String name, List<byte[]> values) && name.equals(END)
+        ? new Edit.Restate(
+            END, Math.max(Math.max(current.version(END), current.version(MARK)) + 1, dateMillis), values)
+        : edit;
+  }
+
   /** Where its time cannot win, it takes a step, which is still below the next version. */
   private static Edit kept(List<byte[]> values, Entry current, long timeMillis) {
     long seen = current.version(LOCK.name());

@@ -1,4 +1,5 @@
 package dev.ratchet.security.signin;
+import dev.ratchet.model.Format;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Bars;
@@ -65,17 +66,21 @@ public final class Lockouts {
   /** Only a new lockout ends the account's sign-ins. */
   private static final class LockoutWrite extends OwnWrite {
     private final boolean isNew;
+    private final long dateMillis;
 
-    LockoutWrite(Entry account, boolean isNew, Predicate<Entry> stillWanted) {
+    /** It loses to a lift that is later than its date, or than its stamp if that is earlier. */
+    LockoutWrite(Entry account, boolean isNew, long dateMillis, Predicate<Entry> stillWanted) {
       super(
           account,
           current -> !Bars.isPermanent(Account.lock(current)) && stillWanted.test(current));
       this.isNew = isNew;
+      this.dateMillis = dateMillis;
     }
 
     @Override
     public Edit versioned(Edit edit, Entry current, long timeMillis) {
-      return LockVersion.KEPT.versioned(edit, current, timeMillis);
+      Edit kept = LockVersion.KEPT.versioned(edit, current, timeMillis);
+      return dateMillis < timeMillis ? LockVersion.datingEnd(kept, current, dateMillis) : kept;
     }
 
     @Override
@@ -85,7 +90,7 @@ public final class Lockouts {
 
     @Override
     public List<Edit> ownEdits(Entry current, long timeMillis) {
-      return isNew ? List.of(BarMark.Kind.LOCKOUT.edit(current, timeMillis)) : List.of();
+      return isNew ? List.of(BarMark.Kind.LOCKOUT.edit(current, Math.min(dateMillis, timeMillis))) : List.of();
     }
   }
 
@@ -150,7 +155,7 @@ public final class Lockouts {
         && ending.add(id)) {
       Mod end = Account.endOf(lock, Account.lockoutEnd(entry, lock, configuration));
       var _ =
-          new LockoutWrite(entry, false, current -> Arrays.equals(lock, Account.lock(current)))
+          new LockoutWrite(entry, false, Long.MAX_VALUE, current -> Arrays.equals(lock, Account.lock(current)))
               .submit(writer, List.of(end))
               .whenComplete((_, _) -> ending.remove(id));
     }
@@ -210,8 +215,9 @@ public final class Lockouts {
       return;
     }
     Mod lock = Account.timestamp(Types.PWD_ACCOUNT_LOCKED_TIME, lockout.lockedAt);
+    long date = replica.format() >= Format.SEVENTH ? lockout.lockedAt : Long.MAX_VALUE;
     var _ =
-        new LockoutWrite(entry, true, lockout::appliesTo)
+        new LockoutWrite(entry, true, date, lockout::appliesTo)
             .submit(writer, List.of(lock, Account.endOf(lock.values().getFirst(), lockout.end)))
             .thenAccept(saved -> {
               if (saved) {
