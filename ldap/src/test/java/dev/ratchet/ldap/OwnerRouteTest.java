@@ -177,6 +177,24 @@ class OwnerRouteTest extends OneClinic {
   }
 
   @Test
+  void aFailedConditionThatThisSiteCannotShowYetIsBusy() throws Exception {
+    var write = new ModifyRequest(user(4), new Modification(ModificationType.REPLACE, "title", "x"));
+    write.addControl(new AssertionRequestControl("(title=nobody's)"));
+    refused(ResultCode.ASSERTION_FAILED, () -> admin.modify(write));
+
+    owner.route =
+        request -> {
+          clinic.replica.openedForReads = true;
+          owner.forward(request);
+        };
+    try {
+      refused(ResultCode.BUSY, () -> admin.modify(write));
+    } finally {
+      clinic.replica.openedForReads = false;
+    }
+  }
+
+  @Test
   void aDeposedOwnersRefusalIsNoLeaveToCheckAlone() throws Exception {
     clinic.replica.deposed = true;
     try {

@@ -1,4 +1,5 @@
 package dev.ratchet.security.route;
+import java.util.Set;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A write on its way to the owner, and its answer on the way back. */
 final class OwnerTrip implements OwnerRequest {
+
+  /** Some of these may have written something, which busy would deny. */
+  private static final Set<ResultCode> BLIND =
+      Set.of(ResultCode.TIME_LIMIT_EXCEEDED, ResultCode.ADMIN_LIMIT_EXCEEDED, ResultCode.BUSY, ResultCode.UNAVAILABLE);
 
   private final Route route;
   private final ReplicaHandle replica;
@@ -169,14 +174,21 @@ final class OwnerTrip implements OwnerRequest {
           .thenComposeAsync(shown -> judgeAgain(shown, answer.seen()), route.pool);
     }
     errand.caller().adoptPasswords(answer.caller());
-    boolean saved = answer.reply().code().equals(ResultCode.SUCCESS);
+    
     return replica
         .shows(answer.seen())
         .thenCompose(shown -> shown ? siteShowsAsMuch() : completedFuture(false))
         .thenApply(shown ->
-            shown || !saved
-                ? new Routed.Answered(answer.reply(), answer.audited(), answer.seen())
-                : Routed.Miss.UNSHOWN);
+            shown ? new Routed.Answered(answer.reply(), answer.audited(), answer.seen()) : unshown(answer));
+  }
+
+  /** A refusal tells of values that a read here would deny, unless it says nothing of any. */
+  private static Routed unshown(OwnerMail.Answer answer) {
+    ResultCode code = answer.reply().code();
+    return code.equals(ResultCode.SUCCESS)
+        ? Routed.Miss.UNSHOWN
+        : new Routed.Answered(
+            BLIND.contains(code) ? answer.reply() : Routed.Miss.BEHIND.reply(), answer.audited());
   }
 
   private CompletableFuture<Routed> judgeAgain(boolean shown, SessionToken basis) {
