@@ -82,7 +82,11 @@ class ConditionalWriteTest extends OneClinic {
 
   @Test
   void aUniqueValueGoesToTheOwnerUnlessThatIsOutOfReach() throws Exception {
-    admin.add("dn: cn=mail,cn=config", "objectClass: ratchetUniqueRule", "ratchetAttribute: mail", "ratchetCheckAlone: TRUE");
+    admin.add(
+        "dn: cn=mail,cn=config",
+        "objectClass: ratchetUniqueRule",
+        "ratchetAttribute: mail",
+        "ratchetCheckAlone: TRUE");
     int before = owner.requests.get();
     admin.modify(modify(user(100), "replace: mail|mail: a@x", null));
     assertThat(owner.requests.get()).isEqualTo(before + 1);

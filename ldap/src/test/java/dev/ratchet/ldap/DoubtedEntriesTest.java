@@ -50,7 +50,8 @@ class DoubtedEntriesTest extends OneClinic {
   @Test
   void norTheGroupsOfAMemberThatItHasAdded() throws Exception {
     String group = "cn=doubted," + BASE;
-    admin.add("dn: " + group, "objectClass: groupOfNames", "member: " + user(22), "member: " + user(23));
+    admin.add(
+        "dn: " + group, "objectClass: groupOfNames", "member: " + user(22), "member: " + user(23));
     doubt(group, id(user(23)));
 
     refused(ResultCode.BUSY, () -> admin.getEntry(user(23), "memberOf"));

@@ -1,8 +1,8 @@
 package dev.ratchet.ldap;
-import dev.ratchet.model.DoubtedEntries;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.model.Change;
+import dev.ratchet.model.DoubtedEntries;
 import dev.ratchet.model.Format;
 import dev.ratchet.model.PassedWrites;
 import dev.ratchet.model.ReadStart;

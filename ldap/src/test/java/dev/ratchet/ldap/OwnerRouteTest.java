@@ -154,7 +154,7 @@ class OwnerRouteTest extends OneClinic {
         "dn: cn=short,cn=config",
         "objectClass: ratchetPolicy",
         "pwdMaxAge: 1",
-"pwdMustChange: FALSE",
+        "pwdMustChange: FALSE",
         "pwdGraceAuthNLimit: 1",
         "member: " + dn);
     Thread.sleep(2100);
@@ -178,7 +178,8 @@ class OwnerRouteTest extends OneClinic {
 
   @Test
   void aFailedConditionThatThisSiteCannotShowYetIsBusy() throws Exception {
-    var write = new ModifyRequest(user(4), new Modification(ModificationType.REPLACE, "title", "x"));
+    var write =
+        new ModifyRequest(user(4), new Modification(ModificationType.REPLACE, "title", "x"));
     write.addControl(new AssertionRequestControl("(title=nobody's)"));
     refused(ResultCode.ASSERTION_FAILED, () -> admin.modify(write));
 

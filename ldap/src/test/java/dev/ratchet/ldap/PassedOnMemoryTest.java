@@ -1,5 +1,4 @@
 package dev.ratchet.ldap;
-import dev.ratchet.security.route.RemoteRequester;
 
 import static dev.ratchet.ldap.Clinic.user;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,9 +9,9 @@ import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.ModifyRequest;
 import com.unboundid.ldap.sdk.ResultCode;
-import com.unboundid.ldap.protocol.LDAPMessage;
 import com.unboundid.ldap.sdk.controls.AssertionRequestControl;
 import dev.ratchet.ldap.capacity.ClientMemory;
+import dev.ratchet.security.route.RemoteRequester;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -36,16 +35,19 @@ class PassedOnMemoryTest {
     CompletableFuture<Boolean> wave = new CompletableFuture<>();
     CompletableFuture<Boolean> admitted = new CompletableFuture<>();
     owner.wave = wave;
-    owner.route = request -> {
-      owner.forward(request);
-      admitted.complete(true);
-    };
+    owner.route =
+        request -> {
+          owner.forward(request);
+          admitted.complete(true);
+        };
     var _ = leaveRoomForOne();
-    try (LDAPConnection client = clinic.admin(); LDAPConnection other = clinic.admin()) {
+    try (LDAPConnection client = clinic.admin();
+        LDAPConnection other = clinic.admin()) {
       AsyncRequestID first = client.asyncModify(write(1), null);
       admitted.join();
       owner.wave = admitted;
-      assertThat(other.asyncModify(write(2), null).get().getResultCode()).isEqualTo(ResultCode.BUSY);
+      assertThat(other.asyncModify(write(2), null).get().getResultCode())
+          .isEqualTo(ResultCode.BUSY);
 
       wave.complete(true);
       assertThat(first.get().getResultCode()).isEqualTo(ResultCode.SUCCESS);

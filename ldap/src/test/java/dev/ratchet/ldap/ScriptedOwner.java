@@ -1,8 +1,8 @@
 package dev.ratchet.ldap;
-import java.util.concurrent.CompletableFuture;
 
 import dev.ratchet.model.OwnerHandle;
 import dev.ratchet.model.OwnerRequest;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 final class ScriptedOwner implements OwnerHandle {
   final AtomicInteger requests = new AtomicInteger();
   volatile Consumer<OwnerRequest> route = OwnerRequest::runHere;
+
   /** What forwarded requests wait for, once they are admitted. */
   volatile CompletableFuture<?> wave = CompletableFuture.completedFuture(true);
 

@@ -1,5 +1,4 @@
 package dev.ratchet.ldap;
-import com.unboundid.ldap.sdk.ModifyRequest;
 
 import static dev.ratchet.ldap.Clinic.user;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import com.unboundid.ldap.protocol.ProtocolOp;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
+import com.unboundid.ldap.sdk.ModifyRequest;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.model.OwnerRequest;
 import dev.ratchet.write.Pauses;

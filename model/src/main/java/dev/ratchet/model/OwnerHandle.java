@@ -1,8 +1,8 @@
 package dev.ratchet.model;
-import org.jspecify.annotations.Nullable;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The way to the owner: the one server of the cluster that may make a write which {@link
@@ -34,7 +34,6 @@ public interface OwnerHandle {
      * room for, or else null, and keeps the room until {@code over} ends.
      */
     byte @Nullable [] refusalOf(byte[] request, CompletableFuture<?> over);
-
 
     /**
      * Runs on the replica's thread, and must not block. If the result fails, the sender hears that

@@ -357,7 +357,9 @@ public final class Replica {
         gate.openPort();
         pools.advance(witnesses.listCounts() && self.disk().hasRoom());
         voters.advance();
-        owner.advance(witnesses.isInReach() && self.disk().hasRoom() && !site.lacksQuorum(), site.awaitsOwner());
+        owner.advance(
+            witnesses.isInReach() && self.disk().hasRoom() && !site.lacksQuorum(),
+            site.awaitsOwner());
       } else if (self.ending() == null) {
         gate.advance();
       }

@@ -1,5 +1,4 @@
 package dev.ratchet.security;
-import org.junit.jupiter.params.provider.CsvSource;
 
 import static dev.ratchet.write.fixture.WritableStore.ADMIN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
@@ -19,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wrong passwords and grace sign-ins count on all servers together. */
@@ -100,9 +100,11 @@ class SharedGuessesTest extends TwoServers {
   @ParameterizedTest
   @CsvSource({"true, false", "true, true", "false, false", "false, true"})
   @Timeout(60)
-  void itIsThenOrderedByItsLastGuess(boolean resetIsLater, boolean wasLockedForGood) throws Exception {
+  void itIsThenOrderedByItsLastGuess(boolean resetIsLater, boolean wasLockedForGood)
+      throws Exception {
     if (wasLockedForGood) {
-      server.save(set(BOB, "pwdAccountLockedTime", "000001010000Z"), set(BOB, "pwdAccountLockedTime", ""));
+      server.save(
+          set(BOB, "pwdAccountLockedTime", "000001010000Z"), set(BOB, "pwdAccountLockedTime", ""));
       heal();
     }
     pass(1000);
@@ -117,7 +119,9 @@ class SharedGuessesTest extends TwoServers {
     }
     heal();
 
-    assertThat(List.of(server, other)).map(each -> each.signsIn(BOB, "new")).containsOnly(resetIsLater);
+    assertThat(List.of(server, other))
+        .map(each -> each.signsIn(BOB, "new"))
+        .containsOnly(resetIsLater);
   }
 
   @Test

@@ -87,7 +87,8 @@ public final class LaterLockout {
   /** A lockout that was saved late has its beginning as the version of its mark. */
   private static long dateOf(AttributeState.Whole lock, EntryState state) {
     long saved = lock.stamp().timeMillis();
-    return state.attribute(LOCKOUT_MARK) instanceof AttributeState.Whole mark && isOneWrite(mark, lock)
+    return state.attribute(LOCKOUT_MARK) instanceof AttributeState.Whole mark
+            && isOneWrite(mark, lock)
         ? Math.min(saved, mark.version())
         : saved;
   }

@@ -47,7 +47,9 @@ class UniqueValuesTest {
           .contains(52);
       for (String server : List.of("s0", "s1")) {
         cluster
-            .modify(server, "dn: cn=mail,cn=config\nreplace: ratchetCheckAlone\nratchetCheckAlone: TRUE\n")
+            .modify(
+                server,
+                "dn: cn=mail,cn=config\nchangetype: modify\nreplace: ratchetCheckAlone\nratchetCheckAlone: TRUE\n")
             .ok();
         Cluster.eventually(
             () -> assertThat(add(cluster, server, "cut@fernwood.example")).isIn(0, 68));

@@ -1,5 +1,4 @@
 package dev.ratchet.write;
-import dev.ratchet.write.request.WriteResult;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
@@ -437,7 +436,9 @@ final class Attempt implements Write {
         }
       }
       case NO_WITNESS ->
-          job.refused(ResultCode.UNAVAILABLE, "no other server can hold a second copy; nothing was written");
+          job.refused(
+              ResultCode.UNAVAILABLE,
+              "no other server can hold a second copy; nothing was written");
       case CUT_OFF ->
           job.refused(
               ResultCode.UNAVAILABLE, "this site is cut off from the others; nothing was written");

@@ -1,12 +1,9 @@
 package dev.ratchet.write;
-import java.util.stream.Stream;
-import java.util.Map;
-import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.schema.Attr;
-import dev.ratchet.model.Lists;
 
-import dev.ratchet.model.Cell;
+import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Lists;
 import dev.ratchet.model.WriteNotice;
+import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Schema;
@@ -16,8 +13,10 @@ import dev.ratchet.state.change.Edit;
 import dev.ratchet.write.request.Mod;
 import dev.ratchet.write.request.ParsedWrite;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What the condition of a modify at the owner has read. Its edits of those attributes follow what

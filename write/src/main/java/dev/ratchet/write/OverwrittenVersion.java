@@ -45,7 +45,6 @@ final class OverwrittenVersion {
     return type.id() >= 0
         && !type.holdsNames()
         && !type.operational()
-        
         && !type.equals(BoundUrls.ATTR.type());
   }
 }

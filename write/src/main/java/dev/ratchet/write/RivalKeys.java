@@ -1,12 +1,11 @@
 package dev.ratchet.write;
-import dev.ratchet.model.Lists;
-import java.util.function.Predicate;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.entry.ShownEnds;
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
@@ -26,6 +25,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +114,8 @@ final class RivalKeys {
                     || Lists.any(ChangeSize.editsOf(op), Cells::hasChangesStamp)));
   }
 
-  private boolean undoes(Op op, Plan plan, Predicate<AttributeType> judged, RivalWrites.Newer newer) {
+  private boolean undoes(
+      Op op, Plan plan, Predicate<AttributeType> judged, RivalWrites.Newer newer) {
     long id = op.id();
     if (op instanceof Op.HideTree hide) {
       return newer.touchedAny(other -> other != id && hide.names(other))
@@ -139,21 +140,25 @@ final class RivalKeys {
             && subjects(id, edit, attr).anyMatch(newer::touched));
   }
 
-  private boolean destroys(long id, Plan plan, Predicate<AttributeType> judged, RivalWrites.Newer newer) {
+  private boolean destroys(
+      long id, Plan plan, Predicate<AttributeType> judged, RivalWrites.Newer newer) {
     if (!newer.touched(ReadKey.contents(id))) {
       return false;
     }
     if (!(plan.before() instanceof Entry entry) || entry.id() != id) {
       return true;
     }
-    List<Attr> held = Stream.of(
- entry.state().attributes().stream().map(AttributeState::name),
- Stream.of(MemberKind.values()).map(MemberKind::attribute),
- Stream.of(Types.MEMBER_OF.name()))
- .flatMap(names -> names)
- .map(directory.schema()::attr).toList();
- return held.stream().map(Attr::type).noneMatch(judged) || held.stream()
- .anyMatch(attr -> !judged.test(attr.type()) && newer.touched(some(id, attr)));
+    List<Attr> held =
+        Stream.of(
+                entry.state().attributes().stream().map(AttributeState::name),
+                Stream.of(MemberKind.values()).map(MemberKind::attribute),
+                Stream.of(Types.MEMBER_OF.name()))
+            .flatMap(names -> names)
+            .map(directory.schema()::attr)
+            .toList();
+    return held.stream().map(Attr::type).noneMatch(judged)
+        || held.stream()
+            .anyMatch(attr -> !judged.test(attr.type()) && newer.touched(some(id, attr)));
   }
 
   /** For the changes that the table lacks, the entries themselves must do. */

@@ -1,11 +1,11 @@
 package dev.ratchet.write;
-import static dev.ratchet.write.fixture.WritableStore.person;
 
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.CAT;
 import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.write.fixture.WritableStore.modify;
+import static dev.ratchet.write.fixture.WritableStore.person;
 import static dev.ratchet.write.fixture.WritableStore.waited;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -225,13 +225,12 @@ class ConditionalEditsTest {
   @ParameterizedTest
   @CsvSource({
     "title, title, name",
-    
     "userCertificate;binary, userCertificate, userCertificate",
     "userCertificate, userCertificate;binary, userCertificate"
   })
   void itsNoticeCoversWhatItPlacesUnderAnyName(String name, String asked, String read)
       throws LDAPException {
-    
+
     plain(here, "replace", name, "first");
     merge();
     plain(there, "replace", name, "unanswered");

@@ -1,6 +1,6 @@
 package dev.ratchet.directory.published;
-import dev.ratchet.model.DoubtedEntries;
 
+import dev.ratchet.model.DoubtedEntries;
 import dev.ratchet.model.ReadStart;
 import dev.ratchet.store.Ids;
 import dev.ratchet.store.RowWatch;
@@ -96,7 +96,8 @@ public final class Dependence implements RowWatch {
   }
 
   private boolean isLeaf(long id) {
-    return ScopedValue.where(CURRENT, NONE).call(() -> published.tree().children(id, 1)).length == 0;
+    return ScopedValue.where(CURRENT, NONE).call(() -> published.tree().children(id, 1)).length
+        == 0;
   }
 
   /** Says that this thread's read gives out or tests the values of an entry. */
@@ -152,8 +153,8 @@ public final class Dependence implements RowWatch {
   }
 
   /**
-   * Whether the read may show a write that has turned out never to count, or stays in doubt. To be asked once the read
-   * waits for nothing more.
+   * Whether the read may show a write that has turned out never to count, or stays in doubt. To be
+   * asked once the read waits for nothing more.
    */
   public boolean restsOnPassedWrite() {
     return restsOnPassedWrite(start.commonUsn(), usn());
@@ -162,11 +163,13 @@ public final class Dependence implements RowWatch {
   /** The same for a read of the entries as they were between two USNs. */
   public boolean restsOnPassedWrite(long fromUsn, long toUsn) {
     // Safety rule: reads-wait-for-doubts.
-    return showsDoubt || (!start.passedSince().isEmpty()
-        && start
-            .passedSince()
-            .anyShownAt(
-                fromUsn,
-                change -> change > start.commonUsn() && change <= toUsn && changes().test(change)));
+    return showsDoubt
+        || (!start.passedSince().isEmpty()
+            && start
+                .passedSince()
+                .anyShownAt(
+                    fromUsn,
+                    change ->
+                        change > start.commonUsn() && change <= toUsn && changes().test(change)));
   }
 }

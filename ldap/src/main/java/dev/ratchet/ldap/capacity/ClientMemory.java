@@ -8,7 +8,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The one budget for all that clients make the server hold: input, waiting and running requests,
  * searches between their pages, and unread results. Each quarter of it that is used takes something
- * more away from those who want much. A small request of the server's own clients is never refused. Safe for any thread.
+ * more away from those who want much. A small request of the server's own clients is never refused.
+ * Safe for any thread.
  */
 public final class ClientMemory {
   /** Up to this much, a request or a result is small. */

@@ -202,5 +202,4 @@ final class HeldReplies {
   static boolean waitsForSite(LdapReply reply) {
     return !BLIND.contains(reply.code);
   }
-
 }

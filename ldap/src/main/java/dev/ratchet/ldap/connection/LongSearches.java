@@ -143,7 +143,8 @@ final class LongSearches {
               : dependence.watch(() -> search.runSlice(entries));
       if (dependence.showsDoubt() && !search.neverEnds()) {
         entries.remove(mark);
-        session.resume(search.request, () -> sliceDone(search, entries, mark, LdapReply.notShown()));
+        session.resume(
+            search.request, () -> sliceDone(search, entries, mark, LdapReply.notShown()));
         return;
       }
       if (watchesItself || dependence.mayGrowByGroups()) {

@@ -1,10 +1,10 @@
 package dev.ratchet.ldap.operation;
-import dev.ratchet.directory.published.Dependence;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.BusyEntryException;
 import dev.ratchet.directory.entry.Timeless;
+import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.directory.search.SearchShape;
 import dev.ratchet.ldap.message.LdapReply;
 import dev.ratchet.ldap.message.LdapRequest;
@@ -80,7 +80,7 @@ public final class Compare {
               access,
               entry -> {
                 Dependence.shows(entry.id());
- trail.tests(equal, entry, false);
+                trail.tests(equal, entry, false);
                 return answer(
                     attr,
                     equal,

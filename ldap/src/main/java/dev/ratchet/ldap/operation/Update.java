@@ -180,10 +180,11 @@ public final class Update {
   private CompletableFuture<LdapReply> replyAfterDoubts(WriteResult result, Entry shown) {
     // Safety rule: reads-wait-for-doubts.
     Dependence dependence = run.directory.dependence(readStart);
-    LdapReply reply = dependence.watch(() -> {
-      Dependence.shows(shown.id());
-      return replyWithEntries(result);
-    });
+    LdapReply reply =
+        dependence.watch(() -> {
+          Dependence.shows(shown.id());
+          return replyWithEntries(result);
+        });
     CompletableFuture<Boolean> counts = new CompletableFuture<>();
     long usn = Math.min(dependence.usn(), result.usn());
     run.replica.awaitCommon(usn, SessionWaiter.restingOn(dependence.changes(), counts::complete));

@@ -1,6 +1,4 @@
 package dev.ratchet.replication.offsite;
-import java.util.function.Predicate;
-import java.util.function.BiConsumer;
 
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.replication.identity.LocalRun;
@@ -19,7 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +29,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A wave may follow a record of notices. Each server then answers once it shows that, and so
  * hands over all that it had journaled before. Where the wave enters a site, it waits until the
- * whole site does. A site that the record does not reach for as long as one waits before it saves alone is only heard.
+ * whole site does. A site that the record does not reach for as long as one waits before it saves
+ * alone is only heard.
  *
- * <p>A server's callers share its wave. While one lasts, another follows each second, which finds the lines that have filled up since.
+ * <p>A server's callers share its wave. While one lasts, another follows each second, which finds
+ * the lines that have filled up since.
  */
 final class ClusterCatchUp {
 
@@ -48,6 +49,7 @@ final class ClusterCatchUp {
 
     /** This journal's end when its own wave had all answers. */
     long showUsn = -1;
+
     final Set<Peer> asked = new HashSet<>();
 
     /** The answers whose changes have yet to come. */
@@ -131,8 +133,7 @@ final class ClusterCatchUp {
       unacknowledged.remove(peer);
     }
     if (peer.run().equals(gather.wave().run()) && !peer.isInTree()) {
-      Wave part =
-          new Wave(gather.wave(), gather.noticeUsn(), peer, self.now());
+      Wave part = new Wave(gather.wave(), gather.noticeUsn(), peer, self.now());
       part.direct = true;
       direct.add(part);
     } else if (waves.containsKey(gather.wave())) {
@@ -236,7 +237,10 @@ final class ClusterCatchUp {
     }
     boolean waitsForNotice = waitsForNotice(wave, site);
     // The wave goes on without a quiet neighbour, and may then miss sites.
-    wave.answers.entrySet().removeIf(entry -> holds(entry.getKey(), entry.getValue(), wave) || isBlocked(entry.getKey(), wave));
+    wave.answers
+        .entrySet()
+        .removeIf(entry ->
+            holds(entry.getKey(), entry.getValue(), wave) || isBlocked(entry.getKey(), wave));
     wave.asked.removeIf(peer -> goesOnWithout(peer, wave));
     if (wave.asker == null && wave.hasAll() && !wave.leftTree) {
       askMissedSites(wave);
@@ -341,7 +345,8 @@ final class ClusterCatchUp {
             && self.reached(askedAt + ackMillis())
             && (wave.noticeUsn == 0
                 || self.reached(
-                    (wave.leftTree ? Math.min(askedAt, wave.beganAt) : askedAt) + self.timing().silence()));
+                    (wave.leftTree ? Math.min(askedAt, wave.beganAt) : askedAt)
+                        + self.timing().silence()));
     wave.blocked |= blocked;
     return blocked;
   }

@@ -1,5 +1,4 @@
 package dev.ratchet.replication.owner;
-import java.util.concurrent.CompletableFuture;
 
 import dev.ratchet.model.Change;
 import dev.ratchet.model.OwnerRequest;
@@ -22,8 +21,8 @@ import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -115,9 +114,7 @@ public final class Owner {
     candidacy = new Candidacy(self, log, applier, peers);
     writes = new OwnedWrites(candidacy, new DeferredWrites(self, log, offSite));
     search = new OwnerSearch(self, log.ledger(), peers, candidacy);
-    plainWrites =
-        new PlainWrites(
-            self, offSite, this::announcer);
+    plainWrites = new PlainWrites(self, offSite, this::announcer);
     forwarding = new Forwarding(self, peers, search, plainWrites);
   }
 

@@ -1,5 +1,4 @@
 package dev.ratchet.replication.owner;
-import java.util.HashSet;
 
 import dev.ratchet.model.SessionWaiter;
 import dev.ratchet.model.WriteNotice;
@@ -10,6 +9,7 @@ import dev.ratchet.replication.owner.Announcer.Announcement;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds each request at the owner until that has every plain write which any site had acknowledged
- * when the request came. Each site must also show the request's notices, so that the write may
- * take its date. It goes on without another site only after missing it for as long as a site waits
+ * when the request came. Each site must also show the request's notices, so that the write may take
+ * its date. It goes on without another site only after missing it for as long as a site waits
  * before it saves alone.
  */
 final class PlainWrites implements WaveWaiter {

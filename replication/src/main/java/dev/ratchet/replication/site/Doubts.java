@@ -1,8 +1,8 @@
 package dev.ratchet.replication.site;
-import dev.ratchet.model.DoubtedEntries;
 
 import dev.ratchet.model.Cell;
 import dev.ratchet.model.Change;
+import dev.ratchet.model.DoubtedEntries;
 import dev.ratchet.model.Lift;
 import dev.ratchet.model.RunId;
 import dev.ratchet.model.Stamp;

@@ -1,6 +1,6 @@
 package dev.ratchet.replication.site;
-import dev.ratchet.model.DoubtedEntries;
 
+import dev.ratchet.model.DoubtedEntries;
 import dev.ratchet.model.PassedWrites;
 import dev.ratchet.model.ReadStart;
 import dev.ratchet.model.SessionWaiter;

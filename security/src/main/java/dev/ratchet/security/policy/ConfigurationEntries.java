@@ -1,15 +1,15 @@
 package dev.ratchet.security.policy;
-import dev.ratchet.directory.entry.Bars;
-import dev.ratchet.model.Lists;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.tree.Place;
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;
@@ -48,6 +48,7 @@ final class ConfigurationEntries {
 
   /** Those of them that a rule lets no server check by itself. */
   final Set<AttributeType> strictlyUnique = new HashSet<>();
+
   final List<AuditRule> auditRules = new ArrayList<>();
   final List<CertificateRule> certificateRules = new ArrayList<>();
 
@@ -84,7 +85,9 @@ final class ConfigurationEntries {
     for (Entry entry : Stream.concat(entries.stream(), strays.stream()).toList()) {
       if (entry.values(Types.OBJECT_CLASS.attr()).stream().anyMatch(Configuration::isUniqueRule)) {
         List<AttributeType> types =
-            Lists.map(entry.values(RuleLimit.ATTRIBUTES.attr()), name -> ReadRule.type(name, directory.schema()));
+            Lists.map(
+                entry.values(RuleLimit.ATTRIBUTES.attr()),
+                name -> ReadRule.type(name, directory.schema()));
         unique.addAll(types);
         if (!Bars.isTrue(entry.first(directory.schema().attr("ratchetCheckAlone")))) {
           strictlyUnique.addAll(types);

@@ -1,10 +1,10 @@
 package dev.ratchet.security.policy;
-import dev.ratchet.model.Versions;
 
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.model.Lists;
 import dev.ratchet.model.Stamp;
+import dev.ratchet.model.Versions;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.change.Edit;
@@ -16,8 +16,8 @@ import java.util.List;
  *
  * <p>A mere lockout, or its lift, keeps the version that it saw, and so loses to any permanent lock
  * that its server had not seen. The store's {@code LaterLockout} makes the later of two such writes
- * show. A permanent lock, or its removal, has the change's version, unless it needs one that is
- * far ahead of the clock. The rest of the change must not have that, or it would beat later writes.
+ * show. A permanent lock, or its removal, has the change's version, unless it needs one that is far
+ * ahead of the clock. The rest of the change must not have that, or it would beat later writes.
  */
 public final class LockVersion {
   /** For a write that does not touch the lock. */
@@ -78,7 +78,9 @@ public final class LockVersion {
     if (!(edit instanceof Edit.Replace(String name, List<byte[]> values))) {
       return edit;
     } else if (name.equals(LOCK.name()) && kind != Kind.SHARED) {
-      return kind == Kind.KEPT ? kept(values, current, timeMillis) : new Edit.Restate(name, least, values);
+      return kind == Kind.KEPT
+          ? kept(values, current, timeMillis)
+          : new Edit.Restate(name, least, values);
     }
     // It must end a marked lockout that it has seen, even one from a clock that is ahead.
     return name.equals(END) && current.version(MARK) > Math.max(timeMillis, current.version(END))
@@ -90,7 +92,9 @@ public final class LockVersion {
   public static Edit datingEnd(Edit edit, Entry current, long dateMillis) {
     return edit instanceof Edit.Replace(String name, List<byte[]> values) && name.equals(END)
         ? new Edit.Restate(
-            END, Math.max(Math.max(current.version(END), current.version(MARK)) + 1, dateMillis), values)
+            END,
+            Math.max(Math.max(current.version(END), current.version(MARK)) + 1, dateMillis),
+            values)
         : edit;
   }
 

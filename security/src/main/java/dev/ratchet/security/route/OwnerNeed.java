@@ -1,11 +1,11 @@
 package dev.ratchet.security.route;
-import dev.ratchet.security.policy.Configuration;
-import dev.ratchet.schema.Dn;
 
 import dev.ratchet.model.Lists;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Schema;
 import dev.ratchet.schema.Types;
+import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.write.PosixNumber;
 import dev.ratchet.write.SignInNames;
 import dev.ratchet.write.request.Counters;
@@ -83,9 +83,10 @@ public enum OwnerNeed {
     Predicate<AttributeType> names = type -> SignInNames.dependOn(type, unique);
     Predicate<Dn> isNamedByOne =
         dn ->
-            !dn.isRoot() && dn.rdn().avas().stream()
-                .map(ava -> schema.attr(ava.type().name()).type())
-                .anyMatch(names.or(unique::contains));
+            !dn.isRoot()
+                && dn.rdn().avas().stream()
+                    .map(ava -> schema.attr(ava.type().name()).type())
+                    .anyMatch(names.or(unique::contains));
     return switch (update) {
       case ParsedWrite.Undelete _ -> true;
       case ParsedWrite.Renumber renumber -> unique.contains(renumber.attr().type());

@@ -1,5 +1,4 @@
 package dev.ratchet.security.route;
-import org.jspecify.annotations.Nullable;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -17,6 +16,7 @@ import dev.ratchet.write.request.WriteOptions;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out the updates that other servers pass to this one, with their callers' rights. */
 final class OwnerService implements OwnerHandle.Handler {
@@ -48,7 +48,8 @@ final class OwnerService implements OwnerHandle.Handler {
       return null;
     } catch (LDAPException busy) {
       OwnerMail.Request mail = OwnerMail.Request.decode(bytes);
-      return new OwnerMail.Answer(mail.seen(), mail.caller(), false, false, Reply.of(busy)).encode();
+      return new OwnerMail.Answer(mail.seen(), mail.caller(), false, false, Reply.of(busy))
+          .encode();
     }
   }
 

@@ -1,5 +1,4 @@
 package dev.ratchet.security.route;
-import java.util.Set;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -18,6 +17,7 @@ import dev.ratchet.write.request.Requester;
 import dev.ratchet.write.request.WriteOptions;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,11 @@ final class OwnerTrip implements OwnerRequest {
 
   /** Some of these may have written something, which busy would deny. */
   private static final Set<ResultCode> BLIND =
-      Set.of(ResultCode.TIME_LIMIT_EXCEEDED, ResultCode.ADMIN_LIMIT_EXCEEDED, ResultCode.BUSY, ResultCode.UNAVAILABLE);
+      Set.of(
+          ResultCode.TIME_LIMIT_EXCEEDED,
+          ResultCode.ADMIN_LIMIT_EXCEEDED,
+          ResultCode.BUSY,
+          ResultCode.UNAVAILABLE);
 
   private final Route route;
   private final ReplicaHandle replica;
@@ -68,13 +72,16 @@ final class OwnerTrip implements OwnerRequest {
   CompletableFuture<Routed> send() {
     next = new CompletableFuture<>();
     CompletableFuture<Routed> routed = next.thenComposeAsync(Supplier::get, route.pool);
-    return route.writer.departures().notices(errand.write(), errand.options(), route.pool)
- .thenCompose(found -> {
-   notices = found;
-   replica.owner().submit(this);
-   return routed;
- })
- .whenComplete((_, _) -> whenOver.run());
+    return route
+        .writer
+        .departures()
+        .notices(errand.write(), errand.options(), route.pool)
+        .thenCompose(found -> {
+          notices = found;
+          replica.owner().submit(this);
+          return routed;
+        })
+        .whenComplete((_, _) -> whenOver.run());
   }
 
   @Override
@@ -92,7 +99,10 @@ final class OwnerTrip implements OwnerRequest {
     }
     // A pipelined update starts once those before it have stamps, and must be checked against them.
     // One without a condition would beat other clients' earlier writes, so it must see those too.
-    long stamped = need == OwnerNeed.FOR_CONDITION ? requester.lastStampedUsn() : route.writer.lastStampedUsn();
+    long stamped =
+        need == OwnerNeed.FOR_CONDITION
+            ? requester.lastStampedUsn()
+            : route.writer.lastStampedUsn();
     SessionToken seen = replica.sessionToken(Math.max(directory.seenUsn(), stamped));
     long waited = requester.waitedMillis();
     long arrived = replica.timeMillis() - waited;
@@ -174,12 +184,14 @@ final class OwnerTrip implements OwnerRequest {
           .thenComposeAsync(shown -> judgeAgain(shown, answer.seen()), route.pool);
     }
     errand.caller().adoptPasswords(answer.caller());
-    
+
     return replica
         .shows(answer.seen())
         .thenCompose(shown -> shown ? siteShowsAsMuch() : completedFuture(false))
         .thenApply(shown ->
-            shown ? new Routed.Answered(answer.reply(), answer.audited(), answer.seen()) : unshown(answer));
+            shown
+                ? new Routed.Answered(answer.reply(), answer.audited(), answer.seen())
+                : unshown(answer));
   }
 
   /** A refusal tells of values that a read here would deny, unless it says nothing of any. */

@@ -122,7 +122,12 @@ public final class Route implements AutoCloseable {
 
   CompletableFuture<WriteResult> makeHere(Caller caller, ServerWrite write, WriteOptions options) {
     return switch (write) {
-      case ServerWrite.GraceUse use -> GraceSignIns.save(use, options, writer, !options.needsOwner() || replica.owner().equals(OwnerHandle.ITSELF));
+      case ServerWrite.GraceUse use ->
+          GraceSignIns.save(
+              use,
+              options,
+              writer,
+              !options.needsOwner() || replica.owner().equals(OwnerHandle.ITSELF));
       case ServerWrite.NextCut cut -> writer.write(cut.update(), options, new CutGuard(cut));
       case ServerWrite.Command command -> end.make(caller, command.update(), options);
     };
@@ -133,8 +138,7 @@ public final class Route implements AutoCloseable {
     OwnerNeed need =
         errand.caller().isAnonymous()
             ? OwnerNeed.NONE
-            : OwnerNeed.of(
-                errand.write(), errand.options(), configuration);
+            : OwnerNeed.of(errand.write(), errand.options(), configuration);
     if (need == OwnerNeed.NONE || (watch.isLost() && need.yieldsTo(Routed.Miss.OUT_OF_REACH))) {
       return errand.makeHere(errand.options());
     }

@@ -1,6 +1,4 @@
 package dev.ratchet.security.signin;
-import dev.ratchet.write.request.Refusal;
-import java.util.concurrent.CompletionException;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +8,7 @@ import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.hashing.Entropy;
 import dev.ratchet.write.Writer;
+import dev.ratchet.write.request.Refusal;
 import dev.ratchet.write.request.ServerWrite;
 import dev.ratchet.write.request.WriteOptions;
 import dev.ratchet.write.request.WriteResult;
@@ -20,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -41,7 +41,10 @@ public final class GraceSignIns {
     this.route = route;
   }
 
-  /** Takes one and returns how many are left, which is negative if there was none. Fails as busy if the owner is in reach and does not count it. */
+  /**
+   * Takes one and returns how many are left, which is negative if there was none. Fails as busy if
+   * the owner is in reach and does not count it.
+   */
   CompletableFuture<Long> take(Entry account, byte[] stored, long limit, long expiredAt, long now) {
     if (limit == 0) {
       return CompletableFuture.completedFuture(-1L);
@@ -101,14 +104,14 @@ public final class GraceSignIns {
    */
   public static CompletableFuture<WriteResult> save(
       ServerWrite.GraceUse use, WriteOptions options, Writer writer, boolean alone) {
-    return writer.write(
-        use.update(),
-        options,
-        new OwnWrite(
-            use.account(), use.dn(), now -> saved(now, use.expiredAt()).count() < use.limit()))
+    return writer
+        .write(
+            use.update(),
+            options,
+            new OwnWrite(
+                use.account(), use.dn(), now -> saved(now, use.expiredAt()).count() < use.limit()))
         .thenApply(result ->
-            !result.code().equals(ResultCode.ASSERTION_FAILED)
-                    && alone
+            !result.code().equals(ResultCode.ASSERTION_FAILED) && alone
                 ? new WriteResult(ResultCode.SUCCESS, null, "", result.usn(), null, null, null)
                 : result);
   }

@@ -1,9 +1,9 @@
 package dev.ratchet.security.signin;
-import dev.ratchet.model.Format;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Format;
 import dev.ratchet.model.ReplicaHandle;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.platform.Periodic;
@@ -90,7 +90,9 @@ public final class Lockouts {
 
     @Override
     public List<Edit> ownEdits(Entry current, long timeMillis) {
-      return isNew ? List.of(BarMark.Kind.LOCKOUT.edit(current, Math.min(dateMillis, timeMillis))) : List.of();
+      return isNew
+          ? List.of(BarMark.Kind.LOCKOUT.edit(current, Math.min(dateMillis, timeMillis)))
+          : List.of();
     }
   }
 
@@ -155,7 +157,11 @@ public final class Lockouts {
         && ending.add(id)) {
       Mod end = Account.endOf(lock, Account.lockoutEnd(entry, lock, configuration));
       var _ =
-          new LockoutWrite(entry, false, Long.MAX_VALUE, current -> Arrays.equals(lock, Account.lock(current)))
+          new LockoutWrite(
+                  entry,
+                  false,
+                  Long.MAX_VALUE,
+                  current -> Arrays.equals(lock, Account.lock(current)))
               .submit(writer, List.of(end))
               .whenComplete((_, _) -> ending.remove(id));
     }

@@ -1,13 +1,11 @@
 package dev.ratchet.write.request;
-import static java.util.stream.Collectors.toSet;
-import static java.util.stream.Collectors.toList;
-import static java.util.stream.Collectors.groupingBy;
-import java.util.stream.Stream;
-import dev.ratchet.model.Lists;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
-import dev.ratchet.schema.Attr;
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.MatchingRule;
 import java.util.HashMap;
@@ -15,8 +13,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Tells the mods that rest on an attribute's old value. */
 public final class Counters {
@@ -27,11 +25,12 @@ public final class Counters {
   /** Each type with an increment, or with the delete of a number and the add of its next. */
   public static Set<AttributeType> in(List<Mod> mods) {
     Set<AttributeType> counters = new HashSet<>(0);
-    swaps(mods).forEach((type, own) -> {
-      if (type.equality() == MatchingRule.INTEGER || stepsUp(own)) {
-        counters.add(type);
-      }
-    });
+    swaps(mods)
+        .forEach((type, own) -> {
+          if (type.equality() == MatchingRule.INTEGER || stepsUp(own)) {
+            counters.add(type);
+          }
+        });
     for (Mod mod : mods) {
       if (mod.kind() == Mod.Kind.INCREMENT) {
         counters.add(mod.attr().type());

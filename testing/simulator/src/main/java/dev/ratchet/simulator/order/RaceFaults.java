@@ -5,8 +5,6 @@ import static dev.ratchet.simulator.world.Scheduler.SECOND;
 
 import dev.ratchet.replication.port.Timing;
 import dev.ratchet.simulator.cluster.Cluster;
-import dev.ratchet.simulator.order.Request.Kind;
-import dev.ratchet.simulator.order.Request.Result;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Machine;
 import java.util.ArrayList;

@@ -1,7 +1,4 @@
 package dev.ratchet.simulator.order;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 import static dev.ratchet.simulator.world.Scheduler.SECOND;
@@ -20,7 +17,10 @@ import dev.ratchet.simulator.world.SimSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Races on one attribute, in three sites of three servers that are 150 ms apart. */
 class OrderHistoriesTest {
@@ -146,7 +146,8 @@ class OrderHistoriesTest {
       cluster.site(far.site()).forEach(this::read);
       cluster.run(SECOND);
     }
-    assertThat(far.replica().commonUsn()).isGreaterThanOrEqualTo(far.replica().ledger().lastWriteUsn());
+    assertThat(far.replica().commonUsn())
+        .isGreaterThanOrEqualTo(far.replica().ledger().lastWriteUsn());
     cluster.heal();
 
     assertThat(judge(false)).isEqualTo(increment.number);
