@@ -8,4 +8,4 @@
 
 **Fix.** It drops the mark, and refuses other encodings.
 
-**Test.** `UserCommandTest`
+**Test.** `PasswordLineTest`

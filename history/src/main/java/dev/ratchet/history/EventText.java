@@ -14,6 +14,7 @@ import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Times;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.state.change.Author;
@@ -22,8 +23,6 @@ import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Name;
 import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -109,13 +108,7 @@ public final class EventText {
 
   /** Takes ISO 8601, with a Z or an offset. */
   public static long millis(String time, long ifEmpty) {
-    try {
-      return time.isEmpty()
-          ? ifEmpty
-          : Math.max(0, OffsetDateTime.parse(time).toInstant().toEpochMilli());
-    } catch (DateTimeParseException | ArithmeticException e) {
-      throw new IllegalArgumentException(time + " is not a time such as 2027-01-06T08:30:00Z", e);
-    }
+    return time.isEmpty() ? ifEmpty : Math.max(0, Times.ofIso(time).toEpochMilli());
   }
 
   public ShownChange show(Event event) {

@@ -2,6 +2,13 @@ package dev.ratchet.schema;
 
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Generalized times, and Active Directory's: ticks of 100 ns since 1601. */
@@ -54,5 +61,22 @@ public final class Times {
             (time.getEpochSecond() + SECONDS_FROM_1601_TO_1970) * TICKS_A_SECOND
                 + time.getNano() / NANOS_A_TICK)
         : 1;
+  }
+
+  /** Reads ISO 8601 with a Z or an offset, as a person or a script gives it to a command. */
+  public static Instant ofIso(String text) {
+    DateTimeFormatter either =
+        new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .appendPattern("[uuuu-MM-dd'T'HH:mm[:ss]][uuuuMMdd'T'HHmm[ss]]")
+            .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+            .appendPattern("[XXX][XX][X]")
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
+    try {
+      return OffsetDateTime.parse(text.replace(',', '.'), either).toInstant();
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(text + " is not a time such as 2027-01-06T08:30:00Z", e);
+    }
   }
 }

@@ -69,7 +69,9 @@ class PersonsTest {
           .ratchet("status", "--as", dn("monitor"), "--password-file", home.resolve("monitor"))
           .ok();
       cluster.ratchet("backup", home.resolve("nightly"), "--unattended").ok();
-      cluster.ratchet("export", "--unattended").failsWith("only for status, backup and archive");
+      cluster
+          .ratchet("export", "--unattended")
+          .failsWith("only for status, dns, backup and archive");
       assertThat(lines(cluster))
           .anyMatch(line -> line.contains("nightly; with the cluster secret, unattended"));
       cluster.ratchet("status").ok();

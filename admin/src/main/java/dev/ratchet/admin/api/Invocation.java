@@ -34,7 +34,7 @@ public record Invocation(String name, String subject, String operator, boolean u
 
   /** Those that the package and its playbook run by themselves. */
   public boolean mayBeUnattended() {
-    return Set.of("status", "backup", "archive").contains(name);
+    return Set.of("status", "dns", "backup", "archive").contains(name);
   }
 
   public boolean mayChange() {

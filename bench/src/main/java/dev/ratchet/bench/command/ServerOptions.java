@@ -10,8 +10,8 @@ import dev.ratchet.client.Dialer;
 import dev.ratchet.client.Servers;
 import dev.ratchet.client.SessionClient;
 import dev.ratchet.lab.Lab;
+import dev.ratchet.platform.PasswordLine;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,7 +75,7 @@ final class ServerOptions {
     if (preferred.isEmpty() || password == null) {
       throw new IllegalArgumentException("give --url and --password-file, or --lab");
     }
-    String secret = Files.readString(password).lines().findFirst().orElse("");
+    String secret = PasswordLine.of(password);
     Duration wait = Duration.ofMillis((long) (timeout * 1_000));
     return new LoadTarget(
         hospital.hospital(),

@@ -12,6 +12,7 @@ import dev.ratchet.admin.client.SecretProof;
 import dev.ratchet.admin.client.Survey;
 import dev.ratchet.lab.Lab;
 import dev.ratchet.peer.trust.Keyring;
+import dev.ratchet.platform.PasswordLine;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.config.ConfigException;
@@ -89,7 +90,7 @@ public final class ClusterOptions {
   @Option(
       names = "--unattended",
       description =
-          "For status, backup or archive in a timer or service: its use of the cluster secret is logged, and fires no alert.")
+          "For status, dns, backup or archive in a timer or service: its use of the cluster secret is logged, and fires no alert.")
   boolean unattended;
 
   private Invocation command = new Invocation("unnamed", "", "", false);
@@ -150,7 +151,8 @@ public final class ClusterOptions {
     if (timeoutSeconds < 1) {
       throw new ConfigException("--timeout must be at least 1");
     } else if (unattended && !command.mayBeUnattended()) {
-      throw new ConfigException("--unattended is only for status, backup and archive; use --as");
+      throw new ConfigException(
+          "--unattended is only for status, dns, backup and archive; use --as");
     }
     List<Member> given = urls.stream().map(url -> contact(checked(url))).toList();
     List<Member> contacts = new ArrayList<>();
@@ -202,7 +204,7 @@ public final class ClusterOptions {
       throw new ConfigException("give --as NAME together with the file of that person's password");
     } else if (person != null && passwordFile != null) {
       if (signIn == null) {
-        String password = Files.readString(passwordFile).lines().findFirst().orElse("");
+        String password = PasswordLine.of(passwordFile);
         signIn =
             new PersonProof(
                 new CommandSignIn(person, password, command),

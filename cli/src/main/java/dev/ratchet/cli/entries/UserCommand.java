@@ -1,8 +1,6 @@
 package dev.ratchet.cli.entries;
 
 import static com.unboundid.ldap.sdk.ModificationType.REPLACE;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
@@ -14,18 +12,15 @@ import dev.ratchet.admin.api.Desk;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.client.AdminClient;
 import dev.ratchet.cli.connect.OneServer;
+import dev.ratchet.platform.PasswordLine;
 import dev.ratchet.platform.Wording;
-import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -186,7 +181,7 @@ public final class UserCommand {
     Console terminal = System.console();
     String password;
     if (terminal == null) {
-      password = firstLine(System.in);
+      password = PasswordLine.of(System.in);
     } else {
       char[] first = terminal.readPassword("New password: ");
       if (!Arrays.equals(first, terminal.readPassword("Once more: "))) {
@@ -198,18 +193,5 @@ public final class UserCommand {
       throw new IOException("no password was given");
     }
     return password;
-  }
-
-  /** An editor's byte-order mark is no part of it. */
-  static String firstLine(InputStream input) throws IOException {
-    String line = new BufferedReader(new InputStreamReader(input, ISO_8859_1)).readLine();
-    byte[] bytes = Objects.requireNonNullElse(line, "").getBytes(ISO_8859_1);
-    String text = new String(bytes, UTF_8);
-    // UTF-16 without a mark can be valid UTF-8, but has zero bytes.
-    if (!Arrays.equals(text.getBytes(UTF_8), bytes) || text.contains("\0")) {
-      throw new IOException(
-          "the password is not UTF-8 text, so nothing was changed; save its file as UTF-8");
-    }
-    return text.startsWith("\uFEFF") ? text.substring(1) : text;
   }
 }

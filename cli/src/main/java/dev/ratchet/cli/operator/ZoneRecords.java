@@ -4,9 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.admin.api.Member;
 import io.netty.util.NetUtil;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import picocli.CommandLine.ITypeConverter;
@@ -21,6 +26,9 @@ record ZoneRecords(String zone, String domain) {
   private static final int TTL_SECONDS = 30;
   private static final int LONGEST_LABEL = 63;
 
+  /** BIND refuses a zone that has more records under one name. */
+  private static final int MOST_OF_A_NAME = 100;
+
   /** Checks an option's domain name, and ends it with a dot. */
   static final class Domain implements ITypeConverter<String> {
     @Override
@@ -34,15 +42,18 @@ record ZoneRecords(String zone, String domain) {
   }
 
   List<String> of(List<Member> servers) {
-    Set<String> all = new LinkedHashSet<>();
+    Map<String, Integer> placeInSite = new LinkedHashMap<>();
+    Map<String, Integer> counts = new HashMap<>();
     Set<String> bySite = new LinkedHashSet<>();
     Set<String> addresses = new LinkedHashSet<>();
     for (Member server : servers) {
       String url = server.ldapUrl();
       int colon = url.lastIndexOf(':');
-      String host = url.substring(url.indexOf("//") + 2, colon).replaceAll("[\\[\\]]", "");
+      String listening = url.substring(url.indexOf("//") + 2, colon).replaceAll("[\\[\\]]", "");
+      // Its certificate has the name.
+      String host = isIp(listening) && !isIp(server.host()) ? server.host() : listening;
       String target;
-      if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
+      if (isIp(host)) {
         // An SRV record can point only at a name.
         target = "ip-" + host.replaceAll("\\W", "-").replaceFirst("-$", "-0") + "." + zone;
         addresses.add(line(target, (host.contains(":") ? "AAAA " : "A ") + host));
@@ -50,10 +61,20 @@ record ZoneRecords(String zone, String domain) {
         target = host.endsWith(".") ? host : host + "." + (host.contains(".") ? "" : domain);
       }
       String service = "SRV 0 100 " + url.substring(colon + 1) + " " + target;
-      all.add(line("_ldap._tcp." + zone, service));
+      placeInSite.put(
+          line("_ldap._tcp." + zone, service), counts.merge(server.site(), 1, Integer::sum));
       bySite.add(line("_ldap._tcp." + label(server.site()) + "._sites." + zone, service));
     }
-    return Stream.of(all, bySite, addresses).flatMap(Set::stream).toList();
+    List<String> all =
+        placeInSite.keySet().stream()
+            .sorted(Comparator.comparing(placeInSite::get))
+            .limit(MOST_OF_A_NAME)
+            .toList();
+    return Stream.of(all, bySite, addresses).flatMap(Collection::stream).toList();
+  }
+
+  private static boolean isIp(String host) {
+    return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
   }
 
   private static String line(String name, String data) {

@@ -2,6 +2,7 @@ package dev.ratchet.cli.reconcile;
 
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
+import dev.ratchet.platform.PasswordLine;
 import dev.ratchet.security.signin.OldDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,7 +43,7 @@ final class OldServer {
   @Nullable Path authority;
 
   LDAPConnection connect() throws IOException, LDAPException {
-    String password = Files.readString(passwordFile).lines().findFirst().orElse("");
+    String password = PasswordLine.of(passwordFile);
     LDAPConnection connection =
         new OldDirectory(url, authority == null ? null : Files.readAllBytes(authority))
             .connect(ANSWER_LIMIT);

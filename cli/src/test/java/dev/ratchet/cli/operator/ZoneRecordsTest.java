@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ratchet.admin.api.Member;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ZoneRecordsTest {
@@ -27,6 +28,29 @@ class ZoneRecordsTest {
             "_ldap._tcp.ldap.example. 30 IN SRV 0 100 389 ip-10-0-0-7.ldap.example.",
             "ip-10-0-0-7.ldap.example. 30 IN A 10.0.0.7",
             "ip-fd00--7.ldap.example. 30 IN AAAA fd00::7");
+  }
+
+  @Test
+  void aNamedServerThatListensOnOneAddressKeepsItsName() {
+    Member server = new Member("ldap1", "ldap1:7389", "a", "ldap://10.0.0.7:389", "");
+    assertThat(records.of(List.of(server)))
+        .hasSize(2)
+        .allMatch(it -> it.endsWith(" ldap1.example."));
+  }
+
+  @Test
+  void theZonesOwnNameListsAHundredServersOfAllSites() {
+    List<String> lines =
+        records.of(
+            IntStream.range(0, 320)
+                .mapToObj(n -> at("s" + n / 23, "s" + n / 23 + "-" + n + ":389"))
+                .toList());
+
+    assertThat(lines).filteredOn(it -> it.contains("._sites.")).hasSize(320);
+    assertThat(lines)
+        .filteredOn(it -> !it.contains("._sites."))
+        .hasSize(100)
+        .anyMatch(it -> it.contains(" s13-"));
   }
 
   @Test

@@ -15,12 +15,12 @@ import dev.ratchet.reconcile.api.Undo.DeletedEntry;
 import dev.ratchet.reconcile.api.Undo.EntryOutcome;
 import dev.ratchet.reconcile.api.Undo.EntryOutcomes;
 import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.Times;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.WriteOptions;
 import dev.ratchet.write.request.WriteResult;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -156,9 +156,9 @@ public final class Undeletes {
 
   private static Instant time(String text) {
     try {
-      return Instant.parse(text);
-    } catch (DateTimeParseException e) {
-      throw Refusal.invalid(text + " is not a time such as 2027-01-06T08:30:00Z");
+      return Times.ofIso(text);
+    } catch (IllegalArgumentException e) {
+      throw Refusal.invalid(String.valueOf(e.getMessage()));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.ratchet.server.setup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ratchet.disk.DataDirectory;
 import dev.ratchet.disk.DiskLimits;
 import dev.ratchet.disk.FileDisk;
@@ -9,6 +11,7 @@ import dev.ratchet.interop.importing.ImportSettings;
 import dev.ratchet.interop.importing.Importer;
 import dev.ratchet.peer.trust.ClusterSecret;
 import dev.ratchet.platform.Cleanup;
+import dev.ratchet.platform.PasswordLine;
 import dev.ratchet.platform.PrivateFiles;
 import dev.ratchet.platform.StartStep;
 import dev.ratchet.replication.record.Identity;
@@ -21,7 +24,6 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -163,18 +165,11 @@ public record Founding(
     return Base64.getUrlEncoder().encode(random);
   }
 
-  /** An editor's byte-order mark and line end are not part of the password. */
   private byte[] readPassword() throws IOException {
-    byte[] bytes = Files.readAllBytes(passwordFile);
-    byte[] mark = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-    int start = Arrays.equals(bytes, 0, Math.min(3, bytes.length), mark, 0, 3) ? 3 : 0;
-    int end = bytes.length;
-    while (end > start && (bytes[end - 1] == '\n' || bytes[end - 1] == '\r')) {
-      end--;
-    }
-    if (end == start) {
+    String password = PasswordLine.of(passwordFile);
+    if (password.isEmpty()) {
       throw new ConfigException(passwordFile + " is empty; put a password in it, or delete it");
     }
-    return Arrays.copyOfRange(bytes, start, end);
+    return password.getBytes(UTF_8);
   }
 }

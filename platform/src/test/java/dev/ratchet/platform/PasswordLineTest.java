@@ -1,4 +1,4 @@
-package dev.ratchet.cli.entries;
+package dev.ratchet.platform;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,11 +11,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class UserCommandTest {
+class PasswordLineTest {
   @ParameterizedTest
   @ValueSource(strings = {"grüne wiese", "grüne wiese\n", "\uFEFFgrüne wiese\r\n"})
   void aPipedPasswordIsReadAsItWasTyped(String file) throws IOException {
-    assertThat(UserCommand.firstLine(new ByteArrayInputStream(file.getBytes(UTF_8))))
+    assertThat(PasswordLine.of(new ByteArrayInputStream(file.getBytes(UTF_8))))
         .isEqualTo("grüne wiese");
   }
 
@@ -23,7 +23,7 @@ class UserCommandTest {
   @CsvSource({"windows-1252,grüne", "UTF-16,green", "UTF-16LE,green"})
   void anotherEncodingIsRefused(String encoding, String password) {
     byte[] file = password.getBytes(Charset.forName(encoding));
-    assertThatThrownBy(() -> UserCommand.firstLine(new ByteArrayInputStream(file)))
+    assertThatThrownBy(() -> PasswordLine.of(new ByteArrayInputStream(file)))
         .hasMessageContaining("not UTF-8");
   }
 }
