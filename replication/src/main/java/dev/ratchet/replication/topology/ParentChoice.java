@@ -1,9 +1,9 @@
 package dev.ratchet.replication.topology;
 
+import dev.ratchet.replication.wire.Message.Echo;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Layout;
 import dev.ratchet.replication.ledger.Ledger;
-import dev.ratchet.replication.link.AwakeClock;
 import dev.ratchet.replication.link.InboundReplication;
 import dev.ratchet.replication.link.Peer;
 import dev.ratchet.replication.link.Peers;
@@ -51,6 +51,7 @@ public final class ParentChoice {
   private List<String> standbys = List.of();
   private @Nullable Handover handover;
   private long parentSince;
+  private long probedAt = Long.MIN_VALUE / 2;
   private String linkedSite = "";
   private @Nullable Peer relieved;
   private long relievedAt;
@@ -79,16 +80,47 @@ public final class ParentChoice {
   /** Whether the parent has gone, so that {@link #review} should not wait for its next turn. */
   public boolean lostParent() {
     Peer peer = parent == null ? null : peers.find(parent);
+    if (peer != null && peer.isLocal() && peer.pulsesOften()) {
+      probeIfOverdue(peer);
+    }
     return parent != null
         && (peer == null || hasFrozen(peer) || (peer.lags() && mayFailOver(peer)));
   }
 
   private boolean hasFrozen(Peer peer) {
-    AwakeClock clock = peers.clock();
     return isParent(peer)
         && peer.pulsesOften()
-        && clock.awake() - parentSince > self.timing().quiet()
-        && clock.reached(clock.awake() - peer.quietMillis() + self.patience().parent());
+        && (peer.isLocal() || peers.clock().awake() - parentSince > self.timing().quiet())
+        && peers.clock().reached(owesPulseSince(peer) + self.patience().parent());
+  }
+
+  private long owesPulseSince(Peer present) {
+    return Math.max(parentSince, heardAt(present));
+  }
+
+  private long heardAt(Peer peer) {
+    return peers.clock().awake() - peer.quietMillis();
+  }
+
+  /**
+   * The next choices may have fallen silent together with the parent, as in one room. So they are
+   * all asked halfway through its time, and not tried one after the other.
+   */
+  private void probeIfOverdue(Peer present) {
+    long since = owesPulseSince(present);
+    if (probedAt <= since && peers.clock().reached(since + self.patience().parent() / 2)) {
+      probedAt = peers.clock().awake();
+      candidates.stream()
+          .map(peers::find)
+          .filter(peer -> peer != null && peer.isLocal())
+          .forEach(mate -> mate.send(new Echo(false)));
+    }
+  }
+
+  private boolean ignoresProbe(Peer peer) {
+    return peer.isLocal()
+        && heardAt(peer) < probedAt
+        && peers.clock().awake() - probedAt >= self.patience().parentPulse();
   }
 
   public void review() {
@@ -179,6 +211,7 @@ public final class ParentChoice {
   private boolean isUsable(Peer peer) {
     return peer.isFit()
         && !hasFrozen(peer)
+        && (isParent(peer) || !ignoresProbe(peer))
         && peer.quietMillis() < self.timing().quiet()
         && peer.inbound().state() != InboundReplication.State.BROKEN;
   }
