@@ -65,7 +65,8 @@ final class MemberChanges {
     long now = peers.clock().awake();
     quorumAt = lists.hasQuorum(choice.present()) ? now : quorumAt;
     if (proposal != null) {
-      hopefulAt = mayPass(proposed) ? now : hopefulAt;
+      // A server whose disk or store hangs is still heard, but will never answer.
+      hopefulAt = mayPass(proposed) && choice.best().containsAll(proposed) ? now : hopefulAt;
       if (now - hopefulAt > self.timing().rescue() || lists.from(null).lastKey().beats(proposal)) {
         // Safety rule: only-proposer-withdraws.
         log.originate(0, new MemberRecord.Withdrawn(site, proposal));

@@ -1,5 +1,6 @@
 package dev.ratchet.simulator;
 
+import dev.ratchet.simulator.world.Hang;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.Notice;
@@ -118,5 +119,19 @@ class HungDiskHistoriesTest {
     }
     story.until(() -> writes.stream().allMatch(SimRequest::answered));
     return writes;
+  }
+
+  /** C is still heard, so the list that takes it back seems as if it could pass. */
+  @Test
+  void aListThatWaitsForAServerWhoseDiskHangsIsWithdrawn() {
+    Story story = Story.inSites(4, 2);
+    story.server("C").pause();
+    story.until(() -> story.members("A").equals("A"));
+    story.seconds(1);
+    story.server("C").hang(Hang.JOURNAL);
+    story.server("C").resume();
+    story.seconds(5);
+
+    assertThat(story.timeToSave("A")).isLessThan(Scheduler.SECOND);
   }
 }
