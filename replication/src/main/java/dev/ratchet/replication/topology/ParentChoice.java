@@ -1,6 +1,5 @@
 package dev.ratchet.replication.topology;
 
-import dev.ratchet.replication.wire.Message.Echo;
 import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.ledger.Layout;
 import dev.ratchet.replication.ledger.Ledger;
@@ -10,6 +9,7 @@ import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.replication.wire.Message.Echo;
 import dev.ratchet.replication.wire.Message.Heads;
 import dev.ratchet.replication.wire.Message.TreeRole;
 import java.util.LinkedHashSet;

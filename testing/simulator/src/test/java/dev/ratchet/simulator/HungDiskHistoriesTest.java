@@ -1,10 +1,10 @@
 package dev.ratchet.simulator;
 
-import dev.ratchet.simulator.world.Hang;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.replication.port.Notice;
 import dev.ratchet.replication.wire.Message;
+import dev.ratchet.simulator.world.Hang;
 import dev.ratchet.simulator.world.Machine;
 import dev.ratchet.simulator.world.Observer;
 import dev.ratchet.simulator.world.Scheduler;

@@ -105,7 +105,7 @@ class LeaseHistoriesTest {
     for (String slow : List.of("C", "E", "H")) {
       large.server(slow).setApplyRate(4);
     }
-    for (int i = 0; i < 10; i++) {
+    for (int i = 0; i < 40; i++) {
       writeAtAAndReadAt(large, "C", "E", "H");
     }
     large.settle();

@@ -15,17 +15,21 @@ class SilentRoomTest {
   /** One more cuts the ring of witnesses a second time, so that it cannot carry the changes. */
   @ParameterizedTest
   @CsvSource({"9, 2, s4, false", "9, 2, s5, true", "12, 3, s5, false"})
-  void writesWaitForUnderAFifthOfASecond(int servers, int oldest, String more, boolean rootCrashes) {
+  void writesWaitForUnderAFifthOfASecond(
+      int servers, int oldest, String more, boolean rootCrashes) {
     assertThat(longestWriteMillis(servers, oldest, more, rootCrashes)).isBetween(1.0, 200.0);
   }
 
   /** An open bug: journal/bugs/the-two-oldest-freeze-together.md. */
   @Test
   void theyStillWaitALittleLongerIfAGathererFreezesToo() {
-    assertThat(longestWriteMillis(9, 2, "s5", false)).as("expected to be slow").isBetween(200.0, 300.0);
+    assertThat(longestWriteMillis(9, 2, "s5", false))
+        .as("expected to be slow")
+        .isBetween(200.0, 300.0);
   }
 
-  private static double longestWriteMillis(int servers, int oldest, String more, boolean rootCrashes) {
+  private static double longestWriteMillis(
+      int servers, int oldest, String more, boolean rootCrashes) {
     BusyCluster busy = new BusyCluster(new BusyCluster.Shape(servers, 1, 1, 0, 200, 16, 1), 0);
     busy.load(SECOND);
     List<Machine> room = new ArrayList<>(busy.byAge().subList(0, oldest));
