@@ -137,7 +137,7 @@ record HistoryRoutes(ServedDirectory served) {
           new OperatorWrites(
               given.security(), given.caller(), Requester.STEADFAST, given.operator());
       AuthorUndo undo =
-          new AuthorUndo(asked, directory, service().own(), writes, served::hearsEverySite);
+          new AuthorUndo(asked, directory, service().own(), writes, served::exchangesWithEverySite);
       ReadLines audit = served.readLines(request, directory);
       return new Reply(
           200,

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions) {
   static final String SITE_AWAY =
       "Another site is out of reach, so its latest changes may be missing.";
+  private static final int EXCHANGE_TRIES = 20;
 
   private static final int LONGEST_OPERATOR = 128;
 
@@ -99,6 +100,20 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
     CompletableFuture<Boolean> heard = new CompletableFuture<>();
     server.handle().orElseThrow(HttpRefusal::notServing).catchUp(heard::complete);
     return Replicas.await(heard);
+  }
+
+  /** The same, once they show this server's writes. It asks again while a site is only slow. */
+  boolean exchangesWithEverySite() {
+    for (int tries = 0; tries < EXCHANGE_TRIES; tries++) {
+      CompletableFuture<Boolean> shown = new CompletableFuture<>();
+      server.handle().orElseThrow(HttpRefusal::notServing).exchange(shown::complete);
+      if (Replicas.await(shown)) {
+        return true;
+      } else if (!hearsEverySite()) {
+        return false;
+      }
+    }
+    return false;
   }
 
   /**

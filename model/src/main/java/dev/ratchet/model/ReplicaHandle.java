@@ -91,6 +91,14 @@ public interface ReplicaHandle {
   void catchUp(SessionWaiter waiter);
 
   /**
+   * The same, once every site shows this server's writes. No write that had not seen those can then
+   * still arrive. It also gives false if a site is heard, but slow to show them.
+   */
+  default void exchange(SessionWaiter waiter) {
+    catchUp(waiter);
+  }
+
+  /**
    * Calls back once every server shows all that this one holds now, and this one shows all that
    * they wrote before that. It waits for a server that is away, and gives false if the run ends.
    *

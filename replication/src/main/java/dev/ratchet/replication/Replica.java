@@ -285,6 +285,10 @@ public final class Replica {
     request(waiter, () -> offSite.catchUp(waiter));
   }
 
+  public void exchange(SessionWaiter waiter) {
+    request(waiter, () -> offSite.exchange(waiter));
+  }
+
   /** Calls back once the whole site shows this journal up to a USN, or with false after a while. */
   public void awaitCommon(long usn, SessionWaiter waiter) {
     if (self.beginEvent() && self.isOpen()) {

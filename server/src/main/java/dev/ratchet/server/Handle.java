@@ -169,6 +169,11 @@ final class Handle implements ReplicaHandle {
   }
 
   @Override
+  public void exchange(SessionWaiter waiter) {
+    events.post(new Await(Replica::exchange, limit.apply(waiter, PATIENCE)));
+  }
+
+  @Override
   public void callRoll(boolean withDeparted, SessionWaiter waiter) {
     events.post(new Await((replica, then) -> replica.callRoll(withDeparted, then), waiter));
   }

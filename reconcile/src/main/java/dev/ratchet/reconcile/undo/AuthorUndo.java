@@ -46,7 +46,8 @@ public final class AuthorUndo {
   /**
    * Throws {@link IllegalArgumentException} for a request that makes no sense.
    *
-   * @param hearsEverySite waits for what the other sites have saved, and says whether all answered
+   * @param hearsEverySite waits until the other sites show this server's writes, and for what they
+   *     had saved by then. It says whether all answered.
    */
   public AuthorUndo(
       Undoing.Request request,

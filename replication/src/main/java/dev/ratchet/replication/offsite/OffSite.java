@@ -340,6 +340,12 @@ public final class OffSite {
     sendWave(WaveWaiter.forAllSites(waiter), 0);
   }
 
+  /** The same, once every site shows this run's changes. */
+  public void exchange(SessionWaiter waiter) {
+    long usn = log.ledger().vector().head(self.run());
+    sendWave(usn == 0 ? WaveWaiter.forAllSites(waiter) : WaveWaiter.forNotice(waiter), usn);
+  }
+
   /**
    * The same, for as many sites as can be heard.
    *

@@ -41,4 +41,26 @@ public interface WaveWaiter {
       }
     };
   }
+
+  /** Tells the waiter true only if every site has shown the record. */
+  static WaveWaiter forNotice(SessionWaiter waiter) {
+    return new WaveWaiter() {
+      private boolean isNoticed;
+
+      @Override
+      public void noticed() {
+        isNoticed = true;
+      }
+
+      @Override
+      public void caughtUp(Set<String> missedSites) {
+        waiter.finish(isNoticed && missedSites.isEmpty());
+      }
+
+      @Override
+      public void failed(Set<String> missedSites) {
+        waiter.finish(false);
+      }
+    };
+  }
 }

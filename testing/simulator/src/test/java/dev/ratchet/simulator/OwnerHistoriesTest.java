@@ -406,6 +406,20 @@ class OwnerHistoriesTest {
   }
 
   @Test
+  void afterAnExchangeEverySiteHoldsWhatTheServerHadSaved() {
+    Story story = inThreeSites();
+    story.server("I").crash();
+    story.seconds(15);
+    Fact saved = story.save("C");
+    CompletableFuture<Boolean> shown = new CompletableFuture<>();
+    story.server("C").replica().exchange(shown::complete);
+    story.until(shown::isDone);
+    assertThat(shown).isCompletedWithValue(true);
+    assertThat(List.of("A", "B", "D", "E", "F", "G", "H"))
+        .allMatch(name -> story.server(name).held().get(saved.index()));
+  }
+
+  @Test
   void theSmallerPartOfASplitSiteDoesNotAnswerForIt() {
     Story story = Story.inSites(6, 2);
     story.network("ABCE DF");
