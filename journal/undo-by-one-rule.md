@@ -68,3 +68,34 @@ An undo of 200,000 changes to 100,000 people, on two servers: 150,000 modifies, 
 | This design | 65, 59, 68 | 136, 137, 146 |
 
 Every run exited 0, and left the directory as it had been. So did a run after the command and one server had been killed part of the way.
+
+## Where it exited 0 and was wrong
+
+Testers then wrote 15 cases in which an undo on real servers exited 0 with a wrong result, or ended its server. The rule held in all of them. The undo had applied it to too little: only to the entries that the author wrote, and only to the history as it stood at the start. The model had missed them because its requests had none of these shapes, and in one case because it copied the mistake.
+
+| What was missing | What we did | What else we weighed |
+|---|---|---|
+| Changes made while it runs | One closing step. It waits until every site shows its writes, reads what has arrived, and goes back to the entries that both sides wrote. A new mark makes it begin again. | A lock against a second undo needs an owner and a way to expire, and would not have covered other writers. A roll call of all servers would make every undo wait for one that is down. |
+| A replace that missed a deleted member | The replace's word on that member is derived from the member's own deletes. | Making a replace remove the links of deleted members would change what `undelete` promises. |
+| A replace of classes, and whether a secret was there | Both are recorded when the write is made. | Taking them for doubtful would have listed every ordinary job that edits classes or gives a second factor. |
+| Values that a void name has bound | They are listed, and an added entry stays. | The undo could write them anew. But its own writes are always void, so the next undo of that attribute would take them out again. |
+| A long history | Short ones are read whole. A step that meets a long one starts again with room from one budget. | Waiting for room in the middle of a read would hold a page for each of 512 entries. Reading every entry twice would slow each large undo. |
+
+We had hoped to leave the code smaller, and did not. Each gap needed its own way to find the entries that it concerns.
+
+The model now also edits classes, makes corrections, races from another site, and runs a second undo between two steps of the first. It runs an earlier undo again after someone's undelete, as the manual says to. These histories end with a list, of 12 for each cell:
+
+| History | 1,000 names | 4 names |
+|---|---|---|
+| One undo | 0 | 2 |
+| With two cuts | 2 | 3 |
+| Two undos | 0 | 4 |
+| Two undos at once | 0 | 5 |
+| An undone undo, run again | 0 | 4 |
+| A writer races with it | 0 | 2 |
+| A writer in another site races with it | 0 | 3 |
+| Killed and run again | 0 | 2 |
+| Recorded under format 5, with cuts | 0 | 1 |
+| A lost change | 12 | 12 |
+
+In one of those with cuts (seed 19), the list is not needed. Two sites had edited the same members, and the undo doubts their order.

@@ -22,6 +22,13 @@ import java.util.stream.LongStream;
  * the replace would have taken it out. Safe for any thread, once all deletes are noted.
  */
 final class AbsentMembers {
+  /**
+   * An add, a delete or an undelete of a member. A large group has very many.
+   *
+   * @param spanMillis for a void delete, when its span begins
+   */
+  private record Turn(long millis, boolean isDelete, boolean isVoid, long spanMillis) {}
+
   private final Directory directory;
   private final History history;
   private final VoidChanges voids;
@@ -68,7 +75,7 @@ final class AbsentMembers {
 
   /** Gives, for each replace of the group's members, those whom a void delete may have hidden. */
   Function<Word, List<byte[]>> of(long group) {
-    Map<Long, EntryEvents> lives = new HashMap<>();
+    Map<Long, List<Turn>> lives = new HashMap<>();
     long[] members = byGroup.get(group) instanceof Ids ids ? ids.toArray() : new long[0];
     return replace ->
         LongStream.of(members)
@@ -77,26 +84,36 @@ final class AbsentMembers {
             .toList();
   }
 
-  private EntryEvents lifeOf(long id) {
-    return new EventReader(history, id, directory, voids, 0).outline();
+  private List<Turn> lifeOf(long id) {
+    EntryEvents events = new EventReader(history, id, directory, voids, 0).outline();
+    return events.all().stream()
+        .filter(Life::isOf)
+        .map(event ->
+            new Turn(
+                event.stamp().timeMillis(),
+                event.kind() == Event.Kind.DELETE,
+                events.isVoid(event),
+                voids.inForce().stream()
+                    .filter(span -> span.covers(event))
+                    .mapToLong(UndoSpan::sinceMillis)
+                    .reduce(Long.MAX_VALUE, Math::min)))
+        .toList();
   }
 
   /**
    * Clocks differ, so a replace may be dated before a delete that it has seen. One that lists all
    * that it found shows by itself whether it did.
    */
-  private boolean isHidden(EntryEvents member, Word replace) {
+  private static boolean isHidden(List<Turn> life, Word replace) {
     long millis = replace.event().stamp().timeMillis();
     boolean wouldBeDeleted = false;
     boolean isHidden = false;
-    for (Event event : member.all().stream().filter(Life::isOf).toList()) {
-      boolean isDelete = event.kind() == Event.Kind.DELETE;
-      if (event.stamp().timeMillis() <= millis) {
-        wouldBeDeleted = member.isVoid(event) ? wouldBeDeleted : isDelete;
-        isHidden = isDelete;
-      } else if (isDelete && replace.change().form() == Form.REPLACED) {
-        isHidden |=
-            voids.inForce().stream().anyMatch(it -> it.covers(event) && it.sinceMillis() <= millis);
+    for (Turn turn : life) {
+      if (turn.millis <= millis) {
+        wouldBeDeleted = turn.isVoid ? wouldBeDeleted : turn.isDelete;
+        isHidden = turn.isDelete;
+      } else if (turn.isDelete && replace.change().form() == Form.REPLACED) {
+        isHidden |= turn.spanMillis <= millis;
       }
     }
     return isHidden && !wouldBeDeleted;

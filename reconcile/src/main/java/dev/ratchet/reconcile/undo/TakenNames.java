@@ -12,6 +12,9 @@ import dev.ratchet.directory.entry.NameSpans;
 import dev.ratchet.directory.index.Index;
 import dev.ratchet.directory.published.PublishedState;
 import dev.ratchet.directory.recycle.RecycleBin;
+import dev.ratchet.directory.search.Access;
+import dev.ratchet.directory.search.Cursor;
+import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.EventText;
@@ -129,7 +132,15 @@ final class TakenNames {
           && events.isVoid(event)
           && !UndoSpan.isOfUndo(event)
           && (goes || !hasOtherClaim(subject, name))) {
-        collect(entry, subject.tombstone() != null, name, found);
+        collect(entry, subject.tombstone() != null, name.normalizedRdn(), name, found);
+        if (!goes && subject.tombstone() == null && entry.hasChildren()) {
+          Cursor below = directory.search(entry, Scope.SUBTREE, Filter.Constant.TRUE, Access.ALL);
+          while (!below.done()) {
+            if (below.next() instanceof Entry child && child.id() != entry.id()) {
+              collect(child, false, child.name().normalizedRdn(), name, found);
+            }
+          }
+        }
       }
     }
     return List.copyOf(found);
@@ -150,8 +161,9 @@ final class TakenNames {
                 && other.normalizedRdn().equals(name.normalizedRdn()));
   }
 
-  private void collect(Entry entry, boolean isDeleted, Name name, Set<String> found) {
-    NameSpans spans = new NameSpans(published.store()).add(name.normalizedRdn());
+  /** Of the values that begin with {@code rdn}. The name is the entry's, or that of one above it. */
+  private void collect(Entry entry, boolean isDeleted, String rdn, Name name, Set<String> found) {
+    NameSpans spans = new NameSpans(published.store()).add(rdn);
     Dn dn = new RecycleBin(directory).nameOf(name.parent()).child(Rdn.of(name.rdn()));
     byte[] written = dn.toString().getBytes(UTF_8);
     BiConsumer<Entry, Attr> note =
@@ -197,15 +209,18 @@ final class TakenNames {
   /** An entry that was only moved had the same RDN before, below another parent. */
   private boolean waited(byte[] stored, Name name, Entry entry) {
     NameResolver resolver = new NameResolver(new EntryFinder(published));
-    return Dn.parseOrNull(stored) instanceof Dn dn
-        && !dn.isRoot()
-        && dn.rdn().normalized().equals(name.normalizedRdn())
-        && resolver.idOf(stored) == entry.id()
-        && formerNames.firstOfEachName(entry.id()).stream()
-            .map(FormerNames.Former::name)
-            .filter(other -> other.parent() != name.parent())
-            .filter(other -> other.normalizedRdn().equals(name.normalizedRdn()))
-            .noneMatch(
-                other -> other.parent() == resolver.idOf(dn.parent().toString().getBytes(UTF_8)));
+    if (!(Dn.parseOrNull(stored) instanceof Dn dn) || resolver.idOf(stored) != entry.id()) {
+      return false;
+    }
+    for (Dn at = dn; !at.isRoot(); at = at.parent()) {
+      if (at.rdn().normalized().equals(name.normalizedRdn())) {
+        long parent = resolver.idOf(at.parent().toString().getBytes(UTF_8));
+        long named = resolver.idOf(at.toString().getBytes(UTF_8));
+        return parent == name.parent()
+            || formerNames.firstOfEachName(named).stream()
+                .noneMatch(former -> former.name().parent() == parent);
+      }
+    }
+    return false;
   }
 }

@@ -57,6 +57,17 @@ class TakenNameUndoTest extends UndoFixture {
   }
 
   @Test
+  void soIsOneThatWaitedForANameBelowIt() {
+    as(admin, modify(NURSES, "add: member|member: uid=bob,ou=ward,o=h"));
+    as(job, rename(ICU, "ou=ward", null));
+    assertThat(undo())
+        .filteredOn(line -> line.startsWith("PROBLEM"))
+        .singleElement()
+        .asString()
+        .contains("member of " + NURSES);
+  }
+
+  @Test
   void theJobsOwnWaitingValuesJustGo() {
     List<String> before = shown(east);
     waitForDee(job);
