@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions) {
   static final String SITE_AWAY =
       "Another site is out of reach, so its latest changes may be missing.";
-  private static final int EXCHANGE_TRIES = 20;
+  private static final int EXCHANGE_TRIES = 5;
 
   private static final int LONGEST_OPERATOR = 128;
 

@@ -161,7 +161,9 @@ final class TakenNames {
                 && other.normalizedRdn().equals(name.normalizedRdn()));
   }
 
-  /** Of the values that begin with {@code rdn}. The name is the entry's, or that of one above it. */
+  /**
+   * Of the values that begin with {@code rdn}. The name is the entry's, or that of one above it.
+   */
   private void collect(Entry entry, boolean isDeleted, String rdn, Name name, Set<String> found) {
     NameSpans spans = new NameSpans(published.store()).add(rdn);
     Dn dn = new RecycleBin(directory).nameOf(name.parent()).child(Rdn.of(name.rdn()));

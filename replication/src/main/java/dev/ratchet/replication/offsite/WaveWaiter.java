@@ -48,8 +48,13 @@ public interface WaveWaiter {
       private boolean isNoticed;
 
       @Override
-      public void noticed() {
-        isNoticed = true;
+      public boolean isPatient() {
+        return true;
+      }
+
+      @Override
+      public void noticed(Set<String> missedSites) {
+        isNoticed = missedSites.isEmpty();
       }
 
       @Override
