@@ -15,6 +15,7 @@ A conditional write that lacks one site's word on its notice [takes a step](one-
 
 With a notice, a line has 5 s to acknowledge the wave, and the record has 5 s to reach a site. A site that holds it is waited for until it shows it. We first allowed 5 s for that too, and at a round trip of 3.6 s half of the writes stepped.
 A site that was heard but has not shown the notice counts as missed, so the owner goes on only after 5 s of that, and never without its own site. Other callers of a wave still give up after 3 s.
+We also gave each mate 5 s at first. One that lost packets then held conditional writes for 4.6 s, and `SickRolesTest` failed. A mate keeps its 1.5 s.
 
 ## Cost
 

@@ -242,6 +242,11 @@ final class ClusterCatchUp {
         .removeIf(entry ->
             holds(entry.getKey(), entry.getValue(), wave) || isBlocked(entry.getKey(), wave));
     wave.asked.removeIf(peer -> goesOnWithout(peer, wave));
+    if (!twoSites && !wave.noticed.isEmpty() && hasLasted(wave, self.timing().reach())) {
+      // The only site has shown the notice, and its leases show all that is saved.
+      wave.asked.clear();
+      wave.answers.clear();
+    }
     if (wave.asker == null && wave.hasAll() && !wave.leftTree) {
       askMissedSites(wave);
     }
@@ -308,8 +313,10 @@ final class ClusterCatchUp {
         enters
             ? wave.heldUsn == 0 || wave.awaitsNotice
             : !leftOut && (wave.heldUsn == 0 || applier.appliedUsn() < wave.heldUsn);
-    // One that comes directly has spent that time on the tree already.
-    return waits && !hasLasted(wave, wave.direct ? self.timing().reach() : self.timing().silence());
+    // One that comes directly has spent that time on the tree already. A mate's word only spares
+    // its own racing writes an unknown outcome.
+    boolean patient = enters && !wave.direct;
+    return waits && !hasLasted(wave, patient ? self.timing().silence() : self.timing().reach());
   }
 
   private void noteNotice(Wave wave, boolean shown) {
