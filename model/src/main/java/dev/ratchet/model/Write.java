@@ -76,6 +76,11 @@ public interface Write {
     default List<WriteNotice> notices() {
       return List.of();
     }
+
+    /** For a deferred write, the open notices that some site has not shown. */
+    default List<WriteNotice> unshownNotices() {
+      return List.of();
+    }
   }
 
   /** What a check decided. */

@@ -272,6 +272,8 @@ final class Attempt implements Write {
         edits = placement.placed(edits, job.update().mods(), leastOfAccount);
         lifts = placement.lifts();
       }
+    } else if (resolved instanceof RenameOperation rename && job.hasCondition()) {
+      lifts = rename.lifts(draft, version);
     }
     List<Op> ops = resolved.stamped(resolved.ops(edits, draft, number), stamp);
     if (Versions.isLate(date, draft.timeMillis()) && job.options().backdatedTo().isEmpty()) {
@@ -344,15 +346,16 @@ final class Attempt implements Write {
       return 0;
     }
     List<WriteNotice> notices = draft.notices();
-    return notices.isEmpty() || WriteNotice.latest(notices, Cells.all(entry.id())) == 0
-        ? 0
-        : checked.edits().stream()
+    if (notices.isEmpty() || WriteNotice.latest(notices, Cells.all(entry.id())) == 0) {
+      return 0;
+    }
+    long ofName = operation instanceof RenameOperation ? WriteNotice.latest(notices, Cells.name(entry.id())) : 0;
+    return checked.edits().stream()
             .map(Cells::attributeOf)
             .filter(Objects::nonNull)
             .distinct()
             .mapToLong(name -> WriteNotice.latest(notices, Cells.whole(entry.id(), name)))
-            .max()
-            .orElse(0);
+            .reduce(ofName, Math::max);
   }
 
   /**

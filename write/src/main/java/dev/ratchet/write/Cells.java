@@ -31,6 +31,9 @@ public final class Cells {
         (id, start, end, _) -> {
           if (entries.test(id)) {
             Op op = Payload.readOp(id, new ByteReader(payload, start, end - start));
+            if (op instanceof Op.Rename rename && rename.given() == null) {
+              cells.add(name(id));
+            }
             ChangeSize.editsOf(op).stream()
                 .filter(Cells::hasChangesStamp)
                 .forEach(edit -> cells.add(of(id, edit)));
@@ -77,6 +80,11 @@ public final class Cells {
 
   static Cell all(long id) {
     return new Cell(id, Cell.ALL, Cell.ALL);
+  }
+
+  /** The entry's name and parent. */
+  static Cell name(long id) {
+    return whole(id, "dn");
   }
 
   static Cell whole(long id, String attribute) {

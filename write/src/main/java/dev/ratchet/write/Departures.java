@@ -48,7 +48,7 @@ public final class Departures {
   public CompletableFuture<List<WriteNotice>> notices(
       ParsedWrite update, WriteOptions options, Executor reading) {
     WriteJob job = new WriteJob(directory, pauses, update, options.needingOwner(), WriteGuard.NONE);
-    if (!job.hasCondition() || !(update instanceof ParsedWrite.Modify)) {
+    if (!job.hasCondition() || !(update instanceof ParsedWrite.Modify || update instanceof ParsedWrite.Rename)) {
       return CompletableFuture.completedFuture(List.of());
     } else if (directory.get(update.dn()) != null) {
       return CompletableFuture.completedFuture(notices(job));
@@ -67,9 +67,12 @@ public final class Departures {
   private List<WriteNotice> notices(WriteJob job) {
     // The owner works the date out again, and may round it up.
     long date = replica.timeMillis() - job.waitedMillis() + 1;
-    return directory.get(job.update().dn()) instanceof Entry entry
-        ? Condition.of(job, secret).notices(entry, job.update().mods(), date)
-        : List.of();
+    if (!(directory.get(job.update().dn()) instanceof Entry entry)) {
+      return List.of();
+    }
+    return job.update() instanceof ParsedWrite.Rename
+        ? List.of(new WriteNotice(Cells.name(entry.id()), date))
+        : Condition.of(job, secret).notices(entry, job.update().mods(), date);
   }
 
   /** A new {@link Requester#forwardId} for a write that leaves now. */

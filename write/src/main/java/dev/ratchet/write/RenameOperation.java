@@ -1,4 +1,7 @@
 package dev.ratchet.write;
+import dev.ratchet.model.WriteNotice;
+import dev.ratchet.model.Cell;
+import dev.ratchet.model.Lift;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
@@ -101,6 +104,22 @@ final class RenameOperation implements WriteOperation {
         plan.edits(),
         plan.numbers(),
         Math.max(plan.seenVersion(), renaming.seenVersion()));
+  }
+
+  /**
+   * For a rename with a condition. A name has no steps, so it must take its date, and would pass
+   * the saved renames of a site that has not shown its notice.
+   */
+  List<Lift> lifts(Write.Draft draft, long version) throws Refusal {
+    // Safety rule: lift-or-step.
+    Cell name = Cells.name(target.id());
+    if (WriteNotice.latest(draft.notices(), name) == 0
+        && WriteNotice.latest(draft.unshownNotices(), name) > 0) {
+      throw Refusal.of(
+          ResultCode.UNAVAILABLE,
+          "a rename with an assertion needs every site, and one is out of reach; nothing was written");
+    }
+    return List.of(new Lift(name, target.state().givenStamp(), version));
   }
 
   @Override

@@ -1,4 +1,5 @@
 package dev.ratchet.write;
+import static dev.ratchet.write.fixture.WritableStore.rename;
 
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
@@ -240,6 +241,27 @@ class ConditionalEditsTest {
     assertThat(isPassed(there.core.journal().getLast())).isTrue();
     merge();
     assertThat(there.values(NURSES, name)).containsExactly("last");
+  }
+
+  @Test
+  void aRenameIsRefusedUnlessEverySiteHasShownItsNotice() throws LDAPException {
+    String rename = rename(BOB, "uid=rob", null);
+    here.announce(rename, reading("uid"));
+    here.core.unshownNotices = here.core.notices;
+    here.core.notices = List.of();
+
+    assertThat(here.start(rename, reading("uid")).join().code()).isEqualTo(ResultCode.UNAVAILABLE);
+  }
+
+  @Test
+  void itThenPassesAnUnseenMoveAndSaysSo() throws LDAPException {
+    there.save(rename(BOB, "uid=bob", "o=h"));
+    here.core.pass(1000);
+    String rename = rename(BOB, "uid=rob", null);
+    here.announce(rename, reading("uid"));
+
+    assertThat(here.start(rename, reading("uid")).join().saved()).isTrue();
+    assertThat(isPassed(there.core.journal().getLast())).isTrue();
   }
 
   @Test

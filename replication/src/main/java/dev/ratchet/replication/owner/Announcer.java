@@ -88,6 +88,10 @@ final class Announcer {
     return confirmed.stream().flatMap(each -> each.notices.stream()).toList();
   }
 
+  List<WriteNotice> unconfirmed() {
+    return open.stream().filter(each -> !confirmed.contains(each)).flatMap(each -> each.notices.stream()).toList();
+  }
+
   /** A change with these lifts has just entered the journal. */
   void lifted(List<Lift> made) {
     for (Lift lift : made) {

@@ -140,6 +140,11 @@ final class IntentQueue {
     }
 
     @Override
+    public List<WriteNotice> unshownNotices() {
+      return announcer.unconfirmed();
+    }
+
+    @Override
     public boolean defers() {
       return true;
     }
