@@ -349,13 +349,16 @@ final class Attempt implements Write {
     if (notices.isEmpty() || WriteNotice.latest(notices, Cells.all(entry.id())) == 0) {
       return 0;
     }
-    long ofName = operation instanceof RenameOperation ? WriteNotice.latest(notices, Cells.name(entry.id())) : 0;
+    long ofName =
+        operation instanceof RenameOperation
+            ? WriteNotice.latest(notices, Cells.name(entry.id()))
+            : 0;
     return checked.edits().stream()
-            .map(Cells::attributeOf)
-            .filter(Objects::nonNull)
-            .distinct()
-            .mapToLong(name -> WriteNotice.latest(notices, Cells.whole(entry.id(), name)))
-            .reduce(ofName, Math::max);
+        .map(Cells::attributeOf)
+        .filter(Objects::nonNull)
+        .distinct()
+        .mapToLong(name -> WriteNotice.latest(notices, Cells.whole(entry.id(), name)))
+        .reduce(ofName, Math::max);
   }
 
   /**

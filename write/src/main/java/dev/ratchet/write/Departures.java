@@ -48,7 +48,8 @@ public final class Departures {
   public CompletableFuture<List<WriteNotice>> notices(
       ParsedWrite update, WriteOptions options, Executor reading) {
     WriteJob job = new WriteJob(directory, pauses, update, options.needingOwner(), WriteGuard.NONE);
-    if (!job.hasCondition() || !(update instanceof ParsedWrite.Modify || update instanceof ParsedWrite.Rename)) {
+    if (!job.hasCondition()
+        || !(update instanceof ParsedWrite.Modify || update instanceof ParsedWrite.Rename)) {
       return CompletableFuture.completedFuture(List.of());
     } else if (directory.get(update.dn()) != null) {
       return CompletableFuture.completedFuture(notices(job));

@@ -1,12 +1,12 @@
 package dev.ratchet.write;
-import dev.ratchet.model.WriteNotice;
-import dev.ratchet.model.Cell;
-import dev.ratchet.model.Lift;
 
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Cell;
+import dev.ratchet.model.Lift;
 import dev.ratchet.model.Write;
+import dev.ratchet.model.WriteNotice;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Rdn;
 import dev.ratchet.schema.Schema;

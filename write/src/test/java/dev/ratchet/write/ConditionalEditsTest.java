@@ -1,5 +1,4 @@
 package dev.ratchet.write;
-import static dev.ratchet.write.fixture.WritableStore.rename;
 
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
@@ -7,6 +6,7 @@ import static dev.ratchet.write.fixture.WritableStore.CAT;
 import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static dev.ratchet.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.rename;
 import static dev.ratchet.write.fixture.WritableStore.waited;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -89,7 +89,10 @@ final class Announcer {
   }
 
   List<WriteNotice> unconfirmed() {
-    return open.stream().filter(each -> !confirmed.contains(each)).flatMap(each -> each.notices.stream()).toList();
+    return open.stream()
+        .filter(each -> !confirmed.contains(each))
+        .flatMap(each -> each.notices.stream())
+        .toList();
   }
 
   /** A change with these lifts has just entered the journal. */

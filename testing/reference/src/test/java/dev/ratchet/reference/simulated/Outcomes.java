@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What a healed cluster must show, given what its clients heard. */
 record Outcomes(List<Request> requests, Directory directory) {
@@ -27,6 +28,7 @@ record Outcomes(List<Request> requests, Directory directory) {
       require(request.isSaved() || unknown || !request.mayBeWritten(), "a strange answer", request);
     }
     checkCounter();
+    checkLock();
     checkSwaps();
     checkAdds(Kind.ADD_VALUE, it -> values(PERSON, it.kind).contains(it.value));
     checkAdds(Kind.ADD_MEMBER, it -> values(GROUP, it.kind).contains(it.value));
@@ -37,9 +39,25 @@ record Outcomes(List<Request> requests, Directory directory) {
 
   private void checkCounter() {
     long rise = Long.parseLong(values(PERSON, Kind.INCREMENT).getFirst()) - 1;
-    long saved = of(Kind.INCREMENT).stream().filter(Request::isSaved).count();
-    long possible = of(Kind.INCREMENT).stream().filter(Request::mayBeWritten).count();
-    require(saved <= rise && rise <= possible, "the counter rose by " + rise, of(Kind.INCREMENT));
+    List<Request> steps =
+        Stream.concat(of(Kind.INCREMENT).stream(), of(Kind.COUNT_UP).stream()).toList();
+    long saved = steps.stream().filter(Request::isSaved).count();
+    long possible = steps.stream().filter(Request::mayBeWritten).count();
+    require(saved <= rise && rise <= possible, "the counter rose by " + rise, steps);
+  }
+
+  /** An unlock lifts only a lock that its server shows, so only a later lock is sure to win. */
+  private void checkLock() {
+    long lastUnlock =
+        of(Kind.UNLOCK).stream()
+            .filter(Request::mayBeWritten)
+            .mapToLong(it -> it.sentAt)
+            .max()
+            .orElse(0);
+    for (Request lock : of(Kind.LOCK)) {
+      boolean binds = lock.isSaved() && lock.sentAt - LEEWAY > lastUnlock;
+      require(!binds || !values(PERSON, Kind.LOCK).isEmpty(), "an earlier unlock has won", lock);
+    }
   }
 
   /** The last value leads back to the first through every swap that was saved. */
@@ -80,10 +98,11 @@ record Outcomes(List<Request> requests, Directory directory) {
     for (Request other : requests) {
       boolean binds =
           other.kind == Kind.REPLACE
+              || other.kind == Kind.LATE_REPLACE
               || (other.kind == Kind.REPLACE_AT_OWNER && announced.test(other));
       if (binds && other.isSaved()) {
         require(winner != null, "it is lost", other);
-        long until = winner.kind == Kind.REPLACE ? winner.sentAt : winner.answeredAt;
+        long until = winner.kind == Kind.REPLACE_AT_OWNER ? winner.answeredAt : winner.sentAt;
         require(other.sentAt - LEEWAY <= until, "a late write has won", List.of(winner, other));
       }
     }

@@ -116,7 +116,7 @@ final class RealGuest implements Guest {
 
   /** Like the front end, it takes a request only while it shows what its site has answered. */
   void take(Request request) {
-    long arrivedNanos = nanos();
+    long arrivedNanos = request.sentAt * 1000;
     Requester client =
         new Requester() {
           @Override

@@ -22,10 +22,17 @@ final class Request {
   static final String GROUP = "cn=nurses,dc=h";
 
   private static final Set<ResultCode> UNWRITTEN =
-      Set.of(ResultCode.BUSY, ResultCode.UNAVAILABLE, ResultCode.ASSERTION_FAILED);
+      Set.of(
+          ResultCode.BUSY,
+          ResultCode.UNAVAILABLE,
+          ResultCode.ASSERTION_FAILED,
+          ResultCode.NO_SUCH_ATTRIBUTE,
+          ResultCode.ATTRIBUTE_OR_VALUE_EXISTS);
 
   enum Kind {
     INCREMENT("shadowMax"),
+    /** It adds the next number, and then deletes the one that its server showed. */
+    COUNT_UP("shadowMax"),
     /** It replaces the value that its server showed, on that condition. */
     SWAP("sn"),
     ADD_VALUE("description"),
@@ -33,7 +40,11 @@ final class Request {
     ADD_ENTRY("uidNumber"),
     /** These two write one attribute, plainly and on a condition that always holds. */
     REPLACE("cn"),
-    REPLACE_AT_OWNER("cn");
+    REPLACE_AT_OWNER("cn"),
+    /** Like a plain replace, with an add of a value beside it. It has waited in its server. */
+    LATE_REPLACE("cn"),
+    LOCK("pwdAccountLockedTime"),
+    UNLOCK("pwdAccountLockedTime");
 
     final String attribute;
 
@@ -71,7 +82,8 @@ final class Request {
   }
 
   ServerWrite write(Directory directory, Requester client) {
-    found = values(directory, PERSON, Kind.SWAP.attribute).getFirst();
+    found =
+        values(directory, PERSON, (kind == Kind.COUNT_UP ? kind : Kind.SWAP).attribute).getFirst();
     String condition =
         switch (kind) {
           case SWAP -> "(sn=" + found + ")";
@@ -95,6 +107,16 @@ final class Request {
       case INCREMENT -> modify.formatted(PERSON, "increment", kind.attribute, 1);
       case SWAP, REPLACE, REPLACE_AT_OWNER ->
           modify.formatted(PERSON, "replace", kind.attribute, value);
+      case COUNT_UP ->
+          modify.formatted(PERSON, "add", kind.attribute, Long.parseLong(found) + 1)
+              + "|-|delete: shadowMax|shadowMax: "
+              + found;
+      case LATE_REPLACE ->
+          modify.formatted(PERSON, "replace", kind.attribute, value)
+              + "|-|add: description|description: "
+              + value;
+      case LOCK -> modify.formatted(PERSON, "replace", kind.attribute, "000001010000Z");
+      case UNLOCK -> "dn: %s|changetype: modify|replace: %s".formatted(PERSON, kind.attribute);
       case ADD_VALUE -> modify.formatted(PERSON, "add", kind.attribute, value);
       case ADD_MEMBER -> modify.formatted(GROUP, "add", kind.attribute, value);
       case ADD_ENTRY ->

@@ -33,6 +33,14 @@ public final class SimulatedSeed implements AutoCloseable {
   private static final long TICK = 4 * MILLISECOND;
   private static final long PATIENCE = 90 * SECOND;
 
+  /** Some episodes keep to the kinds that meet each other. */
+  private static final List<List<Request.Kind>> MIXES =
+      List.of(
+          List.of(Request.Kind.values()),
+          List.of(Request.Kind.values()),
+          List.of(Request.Kind.LOCK, Request.Kind.UNLOCK),
+          List.of(Request.Kind.ADD_VALUE, Request.Kind.REPLACE, Request.Kind.LATE_REPLACE));
+
   private enum Fault {
     NONE,
     CRASH,
@@ -113,8 +121,9 @@ public final class SimulatedSeed implements AutoCloseable {
   private void episode(Fault fault) {
     int spanMillis = dice.pick(List.of(100, 1000, 4000));
     int first = requests.size();
+    List<Request.Kind> kinds = dice.pick(MIXES);
     for (int i = 0; i < REQUESTS; i++) {
-      cluster.world.scheduler.after(dice.below(spanMillis) * MILLISECOND, this::send);
+      cluster.world.scheduler.after(dice.below(spanMillis) * MILLISECOND, () -> send(kinds));
     }
     Machine victim = dice.pick(cluster.living());
     DiskImage snapshot = victim.snapshotDisk();
@@ -132,11 +141,12 @@ public final class SimulatedSeed implements AutoCloseable {
     }
   }
 
-  private void send() {
+  private void send(List<Request.Kind> kinds) {
     Machine server = dice.pick(cluster.living());
-    Request.Kind kind = dice.pick(List.of(Request.Kind.values()));
+    Request.Kind kind = dice.pick(kinds);
+    long waited = kind == Request.Kind.LATE_REPLACE ? dice.below(2000) * MILLISECOND : 0;
     if (server.serving()) {
-      requests.add(new Request(kind, requests.size(), cluster.now()));
+      requests.add(new Request(kind, requests.size(), cluster.now() - waited));
       guests.get(server).take(requests.getLast());
       server.wake();
     }
