@@ -166,6 +166,50 @@ class DynamicGroupsTest extends OneClinic {
     assertThat(read).containsExactlyInAnyOrderElementsOf(range(group, "0-*")).contains(last);
   }
 
+  /** The new entries of the last 32 that were sent lie behind all others. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rangesMissNobodyIfTheLastSentAreMadeAgain(boolean stored) throws Exception {
+    String group = "cn=again-" + stored + "," + BASE;
+    List<String> names = IntStream.range(100, 150).mapToObj(n -> "cn=" + n + "," + group).toList();
+    admin.add(
+        "dn: " + group,
+        "objectClass: " + (stored ? "device" : "groupOfURLs"),
+        "objectClass: extensibleObject",
+        "memberURL: ldap:///" + group + "??one");
+    for (String name : names) {
+      addMember(group, name, stored);
+    }
+    List<String> read = new ArrayList<>(range(group, "0-39"));
+    for (String name : read.subList(8, 40)) {
+      admin.delete(name);
+      addMember(group, name, stored);
+    }
+    read.addAll(range(group, "40-*"));
+    assertThat(read).containsAll(names);
+  }
+
+  private static void addMember(String group, String name, boolean stored) throws Exception {
+    admin.add("dn: " + name, "objectClass: device");
+    if (stored) {
+      admin.modify(group, new Modification(ModificationType.ADD, "member", name));
+    }
+  }
+
+  @Test
+  void norAStoredNameThatAnOlderEntryTakes() throws Exception {
+    String group = add("early", "(|(uid=u1500)(uid=u1501)(uid=u1502))");
+    String name = "uid=late," + PEOPLE;
+    admin.modify(
+        group,
+        new Modification(ModificationType.ADD, "objectClass", "extensibleObject"),
+        new Modification(ModificationType.ADD, "member", name));
+    List<String> read = new ArrayList<>(range(group, "0-1"));
+    admin.modifyDN(user(100), "uid=late", true);
+    read.addAll(range(group, "2-*"));
+    assertThat(read).contains(name, user(1500), user(1501), user(1502));
+  }
+
   private static List<String> range(String group, String range) throws LDAPException {
     return List.of(
         admin

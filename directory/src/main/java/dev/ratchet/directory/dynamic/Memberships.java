@@ -82,7 +82,10 @@ public record Memberships(DynamicGroups groups, Reader reader, LatestChange late
     return values.isEmpty() ? stored : Attribute.of(attr, values);
   }
 
-  /** That of the members' IDs, which no edit changes, so that a later range misses nobody. */
+  /**
+   * That of the members' IDs, which no edit changes, so that a later range misses nobody. Names
+   * without an entry come first, so that none ever moves forward.
+   */
   private List<byte[]> inLastingOrder(SortedMap<Long, byte[]> members, @Nullable Attribute stored) {
     List<byte[]> others = new ArrayList<>(0);
     for (byte[] value : stored == null ? List.<byte[]>of() : stored.values()) {
@@ -92,7 +95,7 @@ public record Memberships(DynamicGroups groups, Reader reader, LatestChange late
         others.add(value);
       }
     }
-    return Stream.concat(members.values().stream(), others.stream()).toList();
+    return Stream.concat(others.stream(), members.values().stream()).toList();
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole array.

@@ -127,6 +127,13 @@ public final class Entry implements FilterTarget {
     return DerivedAttributes.time(row.modifiedSeconds());
   }
 
+  /** The entry that one of its values names now, or {@link EntryId#NONE}. */
+  public long idNamedBy(byte[] value) {
+    return Dn.parseOrNull(value) instanceof Dn dn && lookup.entry(dn) instanceof Entry named
+        ? named.id()
+        : EntryId.NONE;
+  }
+
   /** The USN that its directory has applied by now. */
   public long appliedUsn() {
     return lookup.published().appliedUsn();

@@ -15,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,27 +39,38 @@ public final class RangeMarks {
    * @param next the position that the client will ask for
    * @param index where that value really lay
    * @param sent hashes of the last values that were sent
+   * @param named the entries that those named
    * @param usn the applied one, before the values were read
    */
-  private record Mark(int next, int index, long[] sent, long usn) {
+  private record Mark(int next, int index, long[] sent, long[] named, long usn) {
     boolean wasSent(long hash) {
       return LongStream.of(sent).anyMatch(each -> each == hash);
     }
 
-    boolean isInPlace(Attribute whole) {
+    /** A name that has passed to another entry lies elsewhere, and so marks no place. */
+    private boolean is(int which, Entry group, byte[] value, long hash) {
+      return sent[which] == hash && named[which] == group.idNamedBy(value);
+    }
+
+    boolean isInPlace(Entry group, Attribute whole) {
       int[] at = {0};
       return whole.anyValue((bytes, offset, length) ->
-          ++at[0] == index && hash(bytes, offset, length) == sent[sent.length - 1]);
+          ++at[0] == index
+              && Arrays.copyOfRange(bytes, offset, offset + length) instanceof byte[] value
+              && is(sent.length - 1, group, value, Removals.hash(value)));
     }
 
     /** Where to go on. If all of those values have left, to repeat some is safer than to guess. */
-    int indexIn(Attribute whole, Set<Long> linked) {
+    int indexIn(Entry group, Attribute whole, Set<Long> linked) {
       int[] at = {0};
       boolean found =
           whole.anyValue((bytes, offset, length) -> {
             at[0]++;
-            long hash = hash(bytes, offset, length);
-            return wasSent(hash) && !linked.contains(hash);
+            byte[] value = Arrays.copyOfRange(bytes, offset, offset + length);
+            long hash = Removals.hash(value);
+            return wasSent(hash)
+                && !linked.contains(hash)
+                && IntStream.range(0, sent.length).anyMatch(each -> is(each, group, value, hash));
           });
       return found ? at[0] : 0;
     }
@@ -80,11 +93,11 @@ public final class RangeMarks {
             : List.of();
     Set<Long> linked =
         names == null ? Set.of() : names.stream().map(Removals::hash).collect(toSet());
-    Mark moved = from != null && !(linked.isEmpty() && from.isInPlace(whole)) ? from : null;
+    Mark moved = from != null && !(linked.isEmpty() && from.isInPlace(entry, whole)) ? from : null;
     int start =
         from == null || names == null
             ? 0
-            : moved != null ? moved.indexIn(whole, linked) : from.index;
+            : moved != null ? moved.indexIn(entry, whole, linked) : from.index;
     List<Attribute> parts = new ArrayList<>();
     List<byte[]> values = new ArrayList<>();
     int[] index = {-1};
@@ -100,7 +113,9 @@ public final class RangeMarks {
       if (position > range.last()) {
         parts.add(range.part(Integer.toString(range.last()), values, schema));
         if (parts.size() == ranges.size()) {
-          keep(key, from, new Mark(position, index[0], lastHashes(from, values), usn));
+          long[] sent = last(from == null ? new long[0] : from.sent, values, Removals::hash);
+          long[] named = last(from == null ? new long[0] : from.named, values, entry::idNamedBy);
+          keep(key, from, new Mark(position, index[0], sent, named, usn));
           values.clear();
           return true;
         }
@@ -117,13 +132,11 @@ public final class RangeMarks {
     return parts;
   }
 
-  private static long[] lastHashes(@Nullable Mark from, List<byte[]> values) {
+  private static long[] last(long[] earlier, List<byte[]> values, ToLongFunction<byte[]> of) {
     long[] all =
         LongStream.concat(
-                from == null ? LongStream.empty() : LongStream.of(from.sent),
-                values.stream()
-                    .skip(Math.max(0, values.size() - VALUES_KEPT))
-                    .mapToLong(Removals::hash))
+                LongStream.of(earlier),
+                values.stream().skip(Math.max(0, values.size() - VALUES_KEPT)).mapToLong(of))
             .toArray();
     return Arrays.copyOfRange(all, Math.max(0, all.length - VALUES_KEPT), all.length);
   }
