@@ -6,6 +6,8 @@
 
 **Cause.** The site was down for over 5 s, and the other must then save alone.
 
-**Fix.** The rehearsal times that step. Only if it took 5 s or more may writes be saved alone, and all other verdicts must hold as before. The step that upgrades one server at a time allows none.
+**Fix.** The rehearsal reads from the site's logs how long it was down. Only if that is 5 s or more may writes be saved alone, and no more of them than are sent in that time. All other verdicts must hold as before, and the step that upgrades one server at a time allows none.
+
+A first form timed the commands, and allowed any number. A second reader found that too loose.
 
 **Test.** `scripts/check-upgrade`

@@ -4,6 +4,7 @@ import static dev.ratchet.system.Programs.ratchet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.lab.Lab;
+import dev.ratchet.model.Format;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +49,10 @@ class FormatTest {
       Programs.run("ldapwhoami", "-x", "-H", url, "-D", zoe, "-w", "format one").ok();
       ratchet("group", "add-member", "night-shift", "married", "--lab", lab).ok();
       ratchet("verify", "--lab", lab).ok();
+      Cluster.eventually(() ->
+          assertThat(
+                  Files.readString(lab.resolve("s0/log")) + Files.readString(lab.resolve("s1/log")))
+              .contains("the cluster now uses format " + Format.NEWEST));
     } finally {
       Lab.open(lab).down();
     }
