@@ -1,5 +1,6 @@
 package dev.ratchet.admin;
 
+import dev.ratchet.platform.Wording;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.unboundid.ldap.sdk.ResultCode;
@@ -139,6 +140,6 @@ record CommandGate(AdminSessions sessions, CommandTickets tickets, CommandAudit 
   }
 
   private static String clipped(String text) {
-    return text.substring(0, Math.min(text.length(), LONGEST_TEXT));
+    return Wording.cut(text, LONGEST_TEXT);
   }
 }

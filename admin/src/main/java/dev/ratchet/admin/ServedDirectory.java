@@ -1,5 +1,6 @@
 package dev.ratchet.admin;
 
+import dev.ratchet.platform.Wording;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.admin.api.ClusterAccess;
@@ -168,6 +169,6 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
     String name = URLDecoder.decode(request.header(ClusterAccess.OPERATOR_HEADER), UTF_8);
     return name.isEmpty()
         ? "unnamed"
-        : name.substring(0, Math.min(name.length(), LONGEST_OPERATOR));
+        : Wording.cut(name, LONGEST_OPERATOR);
   }
 }

@@ -1,5 +1,7 @@
 package dev.ratchet.platform;
 
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeFormatter;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -11,7 +13,27 @@ import java.util.regex.Pattern;
 public final class Wording {
   private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\u202A-\\u202E\\u2066-\\u2069]");
 
+  private static final DateTimeFormatter TO_THE_MILLISECOND =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
   private Wording() {}
+
+  /** At most so many chars of the text. It never cuts a character in two. */
+  public static String cut(String text, int most) {
+    return text.length() <= most
+        ? text
+        : text.substring(0, Character.isHighSurrogate(text.charAt(most - 1)) ? most - 1 : most);
+  }
+
+  /** The same, with three dots behind it if it was cut. */
+  public static String shortened(String text, int most) {
+    return text.length() <= most ? text : cut(text, most) + "...";
+  }
+
+  /** Always with three digits of fraction, so that such times sort as text. */
+  public static String exactTime(long millis) {
+    return TO_THE_MILLISECOND.format(Instant.ofEpochMilli(millis));
+  }
 
   /** Shows control characters as escapes, so that directory text cannot drive the terminal. */
   public static String safe(String text) {

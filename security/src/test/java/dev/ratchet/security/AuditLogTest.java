@@ -38,6 +38,19 @@ class AuditLogTest {
   }
 
   @Test
+  void noLineHasHalfOfACharacter() throws Exception {
+    String face = Character.toString(0x1F600);
+    Path file = folder.resolve("audit.log");
+    try (AuditLog log = new AuditLog(file, 1 << 20)) {
+      log.add(event("x" + face.repeat(600)));
+      log.add(event("x" + face.charAt(0)));
+    }
+    assertThat(Files.readAllLines(file))
+        .map(line -> new JSONObject(line).getFieldAsString("target"))
+        .containsExactly("x" + face.repeat(511) + "...", "x?");
+  }
+
+  @Test
   void keepsFourOldFiles() throws Exception {
     for (int i = 0; i < 6; i++) {
       try (AuditLog log = new AuditLog(folder.resolve("audit.log"), 1)) {

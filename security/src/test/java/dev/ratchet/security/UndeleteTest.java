@@ -1,5 +1,7 @@
 package dev.ratchet.security;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
 import static dev.ratchet.write.fixture.WritableStore.CAT;
@@ -53,6 +55,21 @@ class UndeleteTest {
     assertThat(server.values(NURSES, "member")).containsExactly(ANN);
     assertThat(server.entry(BOB)).isNull();
     server.signIn(ANN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cn=admins,o=h", "cn=top,cn=config", NURSES})
+  void whatCanComeBackKeepsItsProtection(String deleted) {
+    String rule = "dn: %s|objectClass: ratchetAccessRule|ratchetRole: %s|member: %s";
+    server.save(
+        "dn: cn=admins,o=h|objectClass: groupOfNames|member: " + NURSES,
+        rule.formatted("cn=top,cn=config", "administrator", "cn=admins,o=h"),
+        rule.formatted("cn=desk,cn=config", "help-desk", BOB),
+        delete(deleted));
+    String reset = modify(ANN, "replace: userPassword|userPassword: known-to-bob");
+    assertThat(server.code(server.signIn(BOB), reset)).isEqualTo(50);
+    server.passInStore(server.directory.tombstoneLifetime().dividedBy(2).plusDays(1));
+    assertThat(server.code(server.signIn(BOB), reset)).isZero();
   }
 
   @Test

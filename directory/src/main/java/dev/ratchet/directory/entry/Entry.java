@@ -368,7 +368,7 @@ public final class Entry implements FilterTarget {
   }
 
   /** Like {@link #groups}, with deleted ones left in. */
-  long[] groupsOnce() {
+  public long[] groupsOnce() {
     if (groups == null) {
       groups = new Members(lookup).groupsOf(this);
     }

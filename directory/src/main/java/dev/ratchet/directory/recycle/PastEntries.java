@@ -1,5 +1,12 @@
 package dev.ratchet.directory.recycle;
 
+import dev.ratchet.directory.published.Dependence;
+import java.util.function.Predicate;
+import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
@@ -25,6 +32,35 @@ public record PastEntries(Directory directory) {
     return directory.getEvenIfHidden(id) instanceof Entry live
         ? live
         : Tombstone.of(directory, id) instanceof Tombstone kept ? kept.asItWas() : null;
+  }
+
+  /** Tests its groups to any depth, and those that an undelete could still give it back. */
+  public boolean anyGroupOnceBack(Entry member, Predicate<Entry> test) {
+    return Dependence.ofGroups(() -> {
+      Set<Long> seen = new HashSet<>();
+      Deque<Entry> pending = new ArrayDeque<>(List.of(member));
+      while (!pending.isEmpty()) {
+        for (long id : pending.remove().groupsOnce()) {
+          if (seen.add(id) && liveOrReturnable(id) instanceof Entry group) {
+            if (test.test(group)) {
+              return true;
+            }
+            pending.add(group);
+          }
+        }
+      }
+      return false;
+    });
+  }
+
+  private @Nullable Entry liveOrReturnable(long id) {
+    if (directory.getEvenIfHidden(id) instanceof Entry live) {
+      return live;
+    }
+    return Tombstone.of(directory, id) instanceof Tombstone kept
+            && new RecycleBin(directory).isRecent(kept.deletions().getFirst().stamp().timeMillis())
+        ? kept.asItWas()
+        : null;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.ratchet.directory.search;
 
+import dev.ratchet.platform.Wording;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.published.PublishedState;
@@ -32,7 +33,7 @@ public record SearchShape(String filter, List<String> lackedIndexes) {
 
   public static String textOf(Filter filter) {
     String text = spell(filter);
-    return text.length() > MAX_CHARS ? text.substring(0, MAX_CHARS) + "..." : text;
+    return Wording.shortened(text, MAX_CHARS);
   }
 
   private static String spell(Filter filter) {

@@ -1,5 +1,6 @@
 package dev.ratchet.ldap.message;
 
+import dev.ratchet.platform.Wording;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.ldap.wire.BerException;
@@ -141,7 +142,7 @@ public final class LdapReply {
     int result = out.begin(tag);
     out.integer(Tag.ENUMERATED, code.intValue());
     out.text(Tag.OCTETS, matchedDn);
-    out.text(Tag.OCTETS, message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS)));
+    out.text(Tag.OCTETS, Wording.cut(message, MAX_MESSAGE_CHARS));
     if (challenge != null) {
       out.octets(Tag.field(7), challenge);
     }

@@ -1,5 +1,6 @@
 package dev.ratchet.peer.trust;
 
+import dev.ratchet.platform.Wording;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -154,7 +155,7 @@ final class Certificates {
   }
 
   private static X500Name commonName(String name) {
-    String fitting = name.substring(0, Math.min(name.length(), MAX_COMMON_NAME_CHARS));
+    String fitting = Wording.cut(name, MAX_COMMON_NAME_CHARS);
     return new X500NameBuilder().addRDN(BCStyle.CN, fitting).build();
   }
 

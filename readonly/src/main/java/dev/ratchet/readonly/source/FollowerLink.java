@@ -1,5 +1,6 @@
 package dev.ratchet.readonly.source;
 
+import dev.ratchet.platform.Wording;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.readonly.link.Call;
@@ -153,7 +154,7 @@ final class FollowerLink implements Link.Handler {
     if (state.isEmpty()) {
       source.list(this);
     }
-    state = now.substring(0, Math.min(now.length(), LONGEST_TEXT));
+    state = Wording.cut(now, LONGEST_TEXT);
   }
 
   String address() {

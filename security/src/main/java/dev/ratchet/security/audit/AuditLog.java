@@ -1,5 +1,6 @@
 package dev.ratchet.security.audit;
 
+import dev.ratchet.platform.Wording;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.platform.Periodic;
 import java.nio.file.Path;
@@ -317,6 +318,6 @@ public final class AuditLog implements AutoCloseable {
   }
 
   static String clip(String text) {
-    return text.length() <= MAX_TEXT_LENGTH ? text : text.substring(0, MAX_TEXT_LENGTH) + "...";
+    return Wording.shortened(text, MAX_TEXT_LENGTH);
   }
 }

@@ -1,33 +1,41 @@
 package dev.ratchet.security.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.ratchet.platform.Wording;
 import static dev.ratchet.security.audit.AuditLog.clip;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.ratchet.model.ByteWriter;
-import java.time.Instant;
-import java.util.HexFormat;
+import java.io.ByteArrayOutputStream;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.io.SerializedString;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonWriteFeature;
 
-/**
- * An event as one line of JSON. Lines are ASCII, since some readers also end a line at U+2028. It
- * uses no JSON library, because a line can be on the way of every lookup.
- */
+/** An event as one line of JSON. Lines are ASCII, since some readers also end a line at U+2028. */
 final class LineFormat {
+  private static final JsonFactory LINES =
+      JsonFactory.builder()
+          .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
+          .rootValueSeparator("")
+          .build();
+
+  /** Making a generator, or formatting a time, costs as much as the rest of a line. */
   private static final ThreadLocal<LineFormat> OF_THREAD = ThreadLocal.withInitial(LineFormat::new);
-  private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
-  private final Field time = new Field("{\"time\":\"", "\"");
-  private final Field operation = new Field(",\"operation\":\"", "\"");
-  private final Field client = new Field(",\"client\":\"", "\"");
-  private final Field actor = new Field(",\"actor\":\"", "\"");
-  private final Field proxy = new Field(",\"proxy\":\"", "\"");
-  private final Field target = new Field(",\"target\":\"", "\"");
-  private final Field result = new Field(",\"result\":", "");
-  private final Field detail = new Field(",\"detail\":\"", "\"");
-  private final Field entries = new Field(",\"entries\":", "");
+  private static final SerializedString TIME = new SerializedString("time");
+  private static final SerializedString OPERATION = new SerializedString("operation");
+  private static final SerializedString CLIENT = new SerializedString("client");
+  private static final SerializedString ACTOR = new SerializedString("actor");
+  private static final SerializedString PROXY = new SerializedString("proxy");
+  private static final SerializedString TARGET = new SerializedString("target");
+  private static final SerializedString RESULT = new SerializedString("result");
+  private static final SerializedString ENTRIES = new SerializedString("entries");
+  private static final SerializedString DETAIL = new SerializedString("detail");
 
-  private final ByteWriter line = new ByteWriter(256);
+  private final ByteArrayOutputStream line = new ByteArrayOutputStream(256);
+  private final JsonGenerator json = LINES.createGenerator(ObjectWriteContext.empty(), line);
   private long timeMillis = Long.MIN_VALUE;
-  private String timeText = "";
+  private String time = "";
 
   private LineFormat() {}
 
@@ -38,59 +46,30 @@ final class LineFormat {
   private byte[] format(AuditLog.Event event) {
     if (timeMillis != event.timeMillis()) {
       timeMillis = event.timeMillis();
-      timeText = Instant.ofEpochMilli(timeMillis).toString();
+      time = Wording.exactTime(timeMillis);
     }
-    line.clear();
-    time.write(timeText, line);
-    operation.write(event.operation(), line);
-    client.write(event.client(), line);
-    actor.write(clip(event.actor()), line);
+    json.writeStartObject();
+    json.writeName(TIME).writeString(time);
+    json.writeName(OPERATION).writeString(event.operation());
+    json.writeName(CLIENT).writeString(whole(event.client()));
+    json.writeName(ACTOR).writeString(whole(clip(event.actor())));
     if (!event.proxy().isEmpty()) {
-      proxy.write(clip(event.proxy()), line);
+      json.writeName(PROXY).writeString(clip(event.proxy()));
     }
-    target.write(clip(event.target()), line);
-    result.write(Integer.toString(event.result().intValue()), line);
-    detail.write(event.shownDetail(), line);
+    json.writeName(TARGET).writeString(whole(clip(event.target())));
+    json.writeName(RESULT).writeNumber(event.result().intValue());
+    json.writeName(DETAIL).writeString(whole(event.shownDetail()));
     if (event.entries() != AuditLog.NO_READ) {
-      entries.write(Long.toString(event.entries()), line);
+      json.writeName(ENTRIES).writeNumber(event.entries());
     }
-    return line.unsignedByte('}').unsignedByte('\n').toArray();
+    json.writeEndObject().writeRaw('\n').flush();
+    byte[] text = line.toByteArray();
+    line.reset();
+    return text;
   }
 
-  /** It keeps its last value's bytes, since most fields are those of the line before. */
-  private static final class Field {
-    private final byte[] before;
-    private final byte[] after;
-    private final ByteWriter bytes = new ByteWriter();
-    private String last = "";
-
-    Field(String before, String after) {
-      this.before = before.getBytes(US_ASCII);
-      this.after = after.getBytes(US_ASCII);
-      encode();
-    }
-
-    void write(String value, ByteWriter out) {
-      if (!value.equals(last)) {
-        last = value;
-        encode();
-      }
-      out.raw(bytes.array(), 0, bytes.size());
-    }
-
-    private void encode() {
-      bytes.clear().raw(before);
-      for (int i = 0; i < last.length(); i++) {
-        char next = last.charAt(i);
-        if (next == '"' || next == '\\') {
-          bytes.unsignedByte('\\').unsignedByte(next);
-        } else if (next >= ' ' && next <= '~') {
-          bytes.unsignedByte(next);
-        } else {
-          bytes.raw(("\\u" + HEX.toHexDigits(next)).getBytes(US_ASCII));
-        }
-      }
-      bytes.raw(after);
-    }
+  /** Half of a surrogate pair, which a client can send as JSON, would stop readers such as jq. */
+  private static String whole(String text) {
+    return new String(text.getBytes(UTF_8), UTF_8);
   }
 }

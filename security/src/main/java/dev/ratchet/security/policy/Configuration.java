@@ -1,5 +1,6 @@
 package dev.ratchet.security.policy;
 
+import dev.ratchet.directory.recycle.PastEntries;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.EndedMembers;
 import dev.ratchet.directory.entry.Entry;
@@ -219,10 +220,14 @@ public final class Configuration {
 
   /**
    * Whether only an administrator may touch the entry: it is the administrator, or it is an account
-   * or a group through which a role is held. Writing it would be a way to take that role.
+   * or a group through which a role is held. Writing it would be a way to take that role, now or
+   * after an undelete.
    */
   public boolean privileged(Entry entry) {
-    return entry.dn().equals(rootDn) || inAny(entry, current().entries.rules.keySet());
+    return entry.dn().equals(rootDn)
+        || new PastEntries(directory)
+            .anyGroupOnceBack(
+                entry, group -> group.isWithin(EntryId.CONFIG) && Rule.read(group, directory) != null);
   }
 
   /**
@@ -293,9 +298,13 @@ public final class Configuration {
    */
   public boolean favorsMembers(Entry group) {
     ConfigurationEntries config = current().entries;
-    return inAny(group, config.admitting)
-        || inAny(group, config.enrolments)
-        || inAny(group, config.policies.milder());
+    return new PastEntries(directory)
+        .anyGroupOnceBack(
+            group,
+            outer ->
+                config.admitting.contains(outer.id())
+                    || config.enrolments.contains(outer.id())
+                    || config.policies.milder().contains(outer.id()));
   }
 
   public boolean hasPoliciesForGroups() {
