@@ -1,8 +1,5 @@
 package dev.ratchet.admin;
 
-import dev.ratchet.platform.Wording;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.api.Messages.Person;
@@ -13,10 +10,10 @@ import dev.ratchet.admin.console.CommandTickets;
 import dev.ratchet.admin.http.AdminRequest;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.http.Reply;
+import dev.ratchet.platform.Wording;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.Role;
 import java.io.IOException;
-import java.net.URLDecoder;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -112,34 +109,39 @@ record CommandGate(AdminSessions sessions, CommandTickets tickets, CommandAudit 
       return answer.make();
     }
     boolean failed = request.path().equals("/api/command/failed");
+    String client = request.client().address();
+    String note = (failed ? "it failed, or was refused" : asked(request)) + mark;
+    if (!failed) {
+      audit.begun(client, actor, words(request), note);
+    }
     ResultCode result = ResultCode.UNWILLING_TO_PERFORM;
     try {
       Object made = answer.make();
       result = failed ? result : ResultCode.SUCCESS;
       return made;
     } finally {
-      String note = failed ? "it failed, or was refused" : asked(request);
-      audit.command(request.client().address(), actor, result, words(request), note + mark);
+      audit.command(client, actor, result, words(request), note);
     }
   }
 
   private static boolean changes(AdminRequest request) {
-    return request.route().startsWith("POST ") && !CHANGE_NOTHING.contains(request.path());
+    return changes(request.route());
+  }
+
+  static boolean changes(String route) {
+    return route.startsWith("POST ") && !CHANGE_NOTHING.contains(route.substring("POST ".length()));
   }
 
   /** The command says these itself, so a line also has what was {@link #asked}. */
   private static String words(AdminRequest request) {
-    String words = URLDecoder.decode(request.header(ClusterAccess.COMMAND_HEADER), UTF_8);
-    return words.isEmpty() ? "unnamed" : clipped(words);
+    String words = request.encodedHeader(ClusterAccess.COMMAND_HEADER);
+    return words.isEmpty() ? "unnamed" : Wording.cut(words, LONGEST_TEXT);
   }
 
+  /** It is never cut, or padding would hide a parameter. */
   private static String asked(AdminRequest request) {
     String readOnly = request.header(ClusterAccess.READ_ONLY_HEADER);
-    return clipped(request.head().uri())
-        + (readOnly.isEmpty() ? "" : " on the read-only server " + clipped(readOnly));
-  }
-
-  private static String clipped(String text) {
-    return Wording.cut(text, LONGEST_TEXT);
+    return request.head().uri()
+        + (readOnly.isEmpty() ? "" : " on the read-only server " + readOnly);
   }
 }

@@ -1,14 +1,12 @@
 package dev.ratchet.admin;
 
 import dev.ratchet.admin.api.Desk;
-import dev.ratchet.admin.api.HistoryPage;
 import dev.ratchet.admin.desk.DeskActions;
 import dev.ratchet.admin.desk.DeskView;
 import dev.ratchet.admin.desk.GroupView;
 import dev.ratchet.admin.desk.PlainRefusal;
 import dev.ratchet.admin.http.AdminRequest;
 import dev.ratchet.admin.http.HttpRefusal;
-import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.history.Query;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import java.io.IOException;
@@ -55,16 +53,11 @@ record DeskRoutes(ServedDirectory served) {
                 new GroupView(view).findEditable(request.text("text"));
             case "GET /api/desk/group" -> new GroupView(view).group(request.text("id"), doubt);
             case "GET /api/desk/history" -> {
-              Entry account = view.account(request.text("id"));
-              HistoryPage page =
-                  new HistoryRoutes(served)
-                      .page(
-                          new Query(account.id(), null, 0, Long.MAX_VALUE, request.text("after")),
-                          directory);
-              yield new HistoryPage(
-                  page.changes().stream().map(change -> view.seen(change, account)).toList(),
-                  page.gaps(),
-                  page.next());
+              long id = view.account(request.text("id")).id();
+              yield new HistoryRoutes(served)
+                  .page(
+                      new Query(id, null, 0, Long.MAX_VALUE, request.text("after")),
+                      new SeenHistory(directory, served.access(request), trail));
             }
             case "POST /api/desk/action" -> {
               Desk.Done done = new DeskActions(view, writes).take(request.body(Desk.Action.class));

@@ -1,23 +1,18 @@
 package dev.ratchet.admin;
 
 import dev.ratchet.admin.api.HistoryPage;
-import dev.ratchet.admin.desk.DeskView;
 import dev.ratchet.admin.http.AdminRequest;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.admin.http.Reply;
 import dev.ratchet.admin.status.Replicas;
-import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.history.AuthorFilter;
 import dev.ratchet.history.EventText;
 import dev.ratchet.history.Page;
 import dev.ratchet.history.Query;
-import dev.ratchet.history.ShownChange;
 import dev.ratchet.platform.Json;
 import dev.ratchet.reconcile.api.Undoing;
 import dev.ratchet.reconcile.undo.AuthorUndo;
 import dev.ratchet.reconcile.write.OperatorWrites;
-import dev.ratchet.security.access.ReadAccess;
-import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.server.history.HistoryService;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.write.request.Requester;
@@ -28,9 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The paths of {@code ratchet history} and {@code ratchet undo}. */
 record HistoryRoutes(ServedDirectory served) {
@@ -40,48 +33,13 @@ record HistoryRoutes(ServedDirectory served) {
     return served.read(
         request,
         (directory, trail) -> {
-          BiFunction<Long, ShownChange, ShownChange> asSeen = asSeen(request, directory);
-          return page(
-              query(request, new EventText(directory)),
-              directory,
-              (id, change) -> noted(asSeen.apply(id, change), directory.get(id), directory, trail));
+          SeenHistory seen = new SeenHistory(directory, served.sight(request), trail);
+          return page(query(request, seen), seen);
         });
   }
 
-  /** An auditor is under the read rules. They cannot be held against an entry that is gone. */
-  private BiFunction<Long, ShownChange, ShownChange> asSeen(
-      AdminRequest request, Directory directory) {
-    if (request.ticket().isEmpty() || !served.access(request).isUnderRules()) {
-      return (_, change) -> change;
-    }
-    ReadAccess access = served.access(request);
-    DeskView view =
-        new DeskView(
-            directory, served.server().security().orElseThrow(HttpRefusal::notServing), access);
-    return (id, change) ->
-        directory.get(id) instanceof Entry entry && access.entry(entry)
-            ? view.seen(change, entry)
-            : view.unseen(change);
-  }
-
-  private static ShownChange noted(
-      ShownChange change, @Nullable Entry entry, Directory directory, ReadTrail trail) {
-    trail.sends(entry);
-    change.attributes().stream()
-        .map(values -> directory.schema().attr(values.name()).type())
-        .filter(type -> !ReadAccess.secret(type))
-        .forEach(type -> trail.shows(entry, type));
-    return change;
-  }
-
-  HistoryPage page(Query query, Directory directory) throws IOException {
-    return page(query, directory, (_, change) -> change);
-  }
-
-  private HistoryPage page(
-      Query query, Directory directory, BiFunction<Long, ShownChange, ShownChange> asSeen)
-      throws IOException {
-    EventText text = new EventText(directory);
+  HistoryPage page(Query query, SeenHistory seen) throws IOException {
+    EventText text = new EventText(seen.directory());
     List<String> gaps = new ArrayList<>();
     String doubt = query.cursor().isEmpty() ? served.doubt() : "";
     if (!doubt.isEmpty()) {
@@ -90,12 +48,15 @@ record HistoryRoutes(ServedDirectory served) {
     Page page = service().query(query);
     page.gaps().forEach(gap -> gaps.add(gap.sentence()));
     return new HistoryPage(
-        page.events().stream().map(event -> asSeen.apply(event.entry(), text.show(event))).toList(),
+        page.events().stream()
+            .flatMap(event -> seen.of(event, text, query.entry() != EntryId.NONE).stream())
+            .toList(),
         gaps,
         page.cursor());
   }
 
-  private static Query query(AdminRequest request, EventText text) {
+  private static Query query(AdminRequest request, SeenHistory seen) {
+    EventText text = new EventText(seen.directory());
     String entry = request.text("entry");
     String by = request.text("by");
     if (entry.isEmpty() && by.isEmpty() && request.text("since").isEmpty()) {
@@ -107,8 +68,10 @@ record HistoryRoutes(ServedDirectory served) {
       throw HttpRefusal.badRequest("--since must lie before --until");
     }
     return new Query(
-        entry.isEmpty() ? EntryId.NONE : text.entry(entry),
-        by.isEmpty() ? null : text.author(by, since),
+        entry.isEmpty() ? EntryId.NONE : seen.find(entry, text::entry, id -> id),
+        by.isEmpty()
+            ? null
+            : seen.find(by, name -> text.author(name, since), AuthorFilter::account),
         since,
         until,
         request.text("after"));

@@ -3,6 +3,7 @@ package dev.ratchet.admin;
 import dev.ratchet.admin.api.Member;
 import dev.ratchet.admin.api.Messages.Note;
 import dev.ratchet.admin.api.Messages.Positions;
+import dev.ratchet.admin.api.ServerReport;
 import dev.ratchet.admin.certificate.Renewal;
 import dev.ratchet.admin.http.AdminRequest;
 import dev.ratchet.admin.http.AdminResponse;
@@ -40,7 +41,6 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 
 /**
@@ -48,6 +48,9 @@ import javax.net.ssl.SSLEngine;
  * server cannot recognise an operator. Commands reach it through its source.
  */
 public final class ReadOnlyAdmin implements HttpPort.Handler {
+  /** The rest of such a warning is a name, which the source holds against the read rules. */
+  static final String LARGEST_USER = "Among its largest users is ";
+
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
   private final Digests digests = Digests.withoutSecrets();
@@ -128,8 +131,12 @@ public final class ReadOnlyAdmin implements HttpPort.Handler {
   private void reportTroubles() {
     List<String> alarms = new ArrayList<>(Periodic.alarms());
     alarms.addAll(new CertificateWatch(server).alarms(clones()));
-    List<String> warnings =
-        Stream.of(syslogTrouble, StartUpCache.warning()).filter(text -> !text.isEmpty()).toList();
+    List<String> warnings = new ArrayList<>(List.of(syslogTrouble, StartUpCache.warning()));
+    warnings.removeIf(String::isEmpty);
+    if (server.ldap().isFull()) {
+      alarms.add(ServerReport.FULL);
+      server.ldap().largestUsers(2).forEach(user -> warnings.add(LARGEST_USER + user.name()));
+    }
     server.report(new Troubles(alarms, warnings));
   }
 

@@ -35,11 +35,24 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** What a full server's admin interface does about read-only servers. */
 record ReadOnlyRoutes(ServedDirectory served) {
-  Object list() throws IOException {
+  /** A read-only server is told only the path, so the method is checked here. */
+  private static final Set<String> PASSED_ON =
+      Set.of(
+          "POST /api/drain",
+          "GET /api/position",
+          "POST /api/lacking",
+          "GET /api/slice",
+          "POST /api/rows",
+          "POST /api/hashes",
+          "POST /api/names");
+
+  Object list(UnaryOperator<String> names) throws IOException {
     return served.readAsItStands(directory -> {
       Map<Long, Enrolled> enrolled = new LinkedHashMap<>();
       for (Entry entry : Permit.enrolments(directory)) {
@@ -49,12 +62,13 @@ record ReadOnlyRoutes(ServedDirectory served) {
         }
         Stream<byte[]> members = entry.values(Types.MEMBER.attr()).stream();
         enrolled.put(
-            entry.id(), new Enrolled(name, members.map(dn -> new String(dn, UTF_8)).toList()));
+            entry.id(),
+            new Enrolled(name, members.map(dn -> names.apply(new String(dn, UTF_8))).toList()));
       }
       List<ReadOnlyReport> servers = new ArrayList<>();
       for (FollowerStatus each : KnownFollowers.of(served.server(), directory)) {
         if (enrolled.get(each.enrolment()) instanceof Enrolled its) {
-          servers.add(report(each, its.name()));
+          servers.add(report(each, its.name(), names));
         }
       }
       return new Listing(List.copyOf(enrolled.values()), servers);
@@ -62,7 +76,8 @@ record ReadOnlyRoutes(ServedDirectory served) {
   }
 
   /** One that has no name of its own goes by its enrolment's. */
-  private static ReadOnlyReport report(FollowerStatus status, String enrolment) {
+  private static ReadOnlyReport report(
+      FollowerStatus status, String enrolment, UnaryOperator<String> names) {
     String address = status.hello().address();
     Member said = described(status);
     return new ReadOnlyReport(
@@ -85,6 +100,11 @@ record ReadOnlyRoutes(ServedDirectory served) {
                 status.troubles().alarms().stream()
                     .map(text -> new Finding("alarm", List.of(), "ALARM. " + Wording.safe(text))),
                 status.troubles().warnings().stream()
+                    .map(text ->
+                        text.startsWith(ReadOnlyAdmin.LARGEST_USER)
+                            ? ReadOnlyAdmin.LARGEST_USER
+                                + names.apply(text.substring(ReadOnlyAdmin.LARGEST_USER.length()))
+                            : text)
                     .map(text -> new Finding("note", List.of(), "WARNING. " + Wording.safe(text))))
             .toList());
   }
@@ -130,6 +150,8 @@ record ReadOnlyRoutes(ServedDirectory served) {
     if (target.length == 1) {
       Directory directory = served.server().directory().orElseThrow(HttpRefusal::notServing);
       return redacted.answer(directory, uri, request.content());
+    } else if (!PASSED_ON.contains(request.route())) {
+      throw new HttpRefusal(404, "a read-only server has no " + request.route());
     }
     return Optional.of(
         Source.of(served.server())

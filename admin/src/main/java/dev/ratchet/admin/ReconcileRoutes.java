@@ -15,6 +15,7 @@ import dev.ratchet.reconcile.follow.Mirror;
 import dev.ratchet.reconcile.follow.MirroredPolicies;
 import dev.ratchet.reconcile.follow.MirroredReadRules;
 import dev.ratchet.reconcile.recover.Recoveries;
+import dev.ratchet.schema.Types;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -62,12 +63,15 @@ record ReconcileRoutes(ServedDirectory served) {
         });
       }
       case "GET /api/password-holders" ->
-          served.read(directory ->
-              new Messages.Children(
-                  new Mirror(directory, served.writes(request)).somePasswordHolders(),
-                  List.of(),
-                  false,
-                  false));
+          served.read(
+              request,
+              (directory, trail) -> {
+                List<String> holders =
+                    new Mirror(directory, served.writes(request)).somePasswordHolders();
+                trail.tests(Types.USER_PASSWORD, null, true);
+                holders.forEach(_ -> trail.sends(null));
+                return new Messages.Children(holders, List.of(), false, false);
+              });
       case "GET /api/foreign-uuids" ->
           served.read(directory ->
               new Reply(

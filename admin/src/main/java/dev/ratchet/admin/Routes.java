@@ -49,6 +49,7 @@ import dev.ratchet.reconcile.api.Undo;
 import dev.ratchet.reconcile.plan.UndeletePlan;
 import dev.ratchet.reconcile.write.Undeletes;
 import dev.ratchet.security.Security;
+import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.server.Drain;
 import dev.ratchet.server.Server;
@@ -59,6 +60,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /** Every path of the admin interface, grouped by who may call it. */
 final class Routes implements HttpPort.Handler {
@@ -137,6 +139,8 @@ final class Routes implements HttpPort.Handler {
       fail(response, HttpRefusal.of(e).code(), e);
     } catch (IllegalArgumentException | MalformedException e) {
       fail(response, 400, e);
+    } catch (JacksonException e) {
+      response.fail(400, "the request is not JSON of the expected form");
     } catch (StoreClosedException | IOException e) {
       fail(response, 503, e);
     } catch (RuntimeException e) {
@@ -184,15 +188,28 @@ final class Routes implements HttpPort.Handler {
     sessions.requireAdministrator(request);
     if (route.equals("POST /api/names") && !request.ticket().isEmpty()) {
       // A person is told only the names that she could read here.
-      return served.readAsItStands(directory ->
-          Digests.names(directory, request.body(Ids.class), served.access(request)::entry));
+      return served.readAsItStands(directory -> {
+        ReadAccess access = served.access(request);
+        try (ReadLines lines = served.readLines(request, directory)) {
+          return Digests.names(
+              directory,
+              request.body(Ids.class),
+              entry -> {
+                boolean shown = access.entry(entry);
+                if (shown) {
+                  lines.trail().sends(entry);
+                }
+                return shown;
+              });
+        }
+      });
     }
     if (new ReadOnlyRoutes(served).passOn(request, redacted).orElse(null)
         instanceof byte[] answer) {
       return answer;
     }
     return switch (route) {
-      case "GET /api/status" -> replicas.report(readiness.obstacle());
+      case "GET /api/status" -> replicas.report(readiness.obstacle(), served.names(request));
       case "GET /api/roster" -> replicas.roster();
       case "GET /api/events" -> replicas.events();
       case "GET /api/cluster" -> survey();
@@ -274,11 +291,14 @@ final class Routes implements HttpPort.Handler {
       case "POST /api/undo" -> new HistoryRoutes(served).undo(request);
       case "GET /api/settings" -> new SettingRoutes(served).list();
       case "POST /api/settings" -> new SettingRoutes(served).change(request);
-      case "GET /api/read-only" -> new ReadOnlyRoutes(served).list();
+      case "GET /api/read-only" -> new ReadOnlyRoutes(served).list(served.names(request));
       case "POST /api/read-only" -> new ReadOnlyRoutes(served).enrol(request);
       case "GET /api/removed" -> orders.removed();
       case "POST /api/readmit" ->
-          orders.readmit(request.text("server"), request.text("accept-loss").equals("yes"));
+          orders.readmit(
+              request.text("server"),
+              request.text("accept-loss").equals("yes"),
+              served.names(request));
       case "POST /api/reopen" -> orders.reopen(!request.text("chosen").isEmpty());
       case "POST /api/revert-rehearsal" ->
           orders.rehearseRevert(request.body(RevertRehearsal.Plan.class));

@@ -1,8 +1,5 @@
 package dev.ratchet.admin;
 
-import dev.ratchet.platform.Wording;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.console.AdminSessions;
 import dev.ratchet.admin.http.AdminRequest;
@@ -12,6 +9,7 @@ import dev.ratchet.admin.status.Replicas;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.model.ReplicaHandle;
+import dev.ratchet.platform.Wording;
 import dev.ratchet.reconcile.write.OperatorWrites;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.access.ReadAccess;
@@ -19,10 +17,11 @@ import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.server.Server;
 import dev.ratchet.state.change.EntryId;
+import dev.ratchet.store.StoreClosedException;
 import java.io.IOException;
-import java.net.URLDecoder;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** The serving run's directory, as the routes read and write it. */
 record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions) {
@@ -150,6 +149,26 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
         .readAccess(sessions.caller(request));
   }
 
+  /** The same on a route that only administrators and people's commands reach. */
+  ReadAccess sight(AdminRequest request) {
+    Security security = server.security().orElseThrow(HttpRefusal::notServing);
+    return request.ticket().isEmpty() ? security.readAccess(security.operator()) : access(request);
+  }
+
+  /** Gives a name as the caller may see it. A server that is not serving can apply no read rule. */
+  UnaryOperator<String> names(AdminRequest request) {
+    if (request.ticket().isEmpty()) {
+      return UnaryOperator.identity();
+    }
+    return name -> {
+      try {
+        return access(request).seenName(name);
+      } catch (HttpRefusal | StoreClosedException notServing) {
+        return ReadAccess.HIDDEN;
+      }
+    };
+  }
+
   /** For a single edit, which must not undo one that was asked for after it. */
   OperatorWrites edit(AdminRequest request) {
     return writes(request, request.client());
@@ -166,9 +185,7 @@ record ServedDirectory(Server server, Replicas replicas, AdminSessions sessions)
   }
 
   static String operatorOf(AdminRequest request) {
-    String name = URLDecoder.decode(request.header(ClusterAccess.OPERATOR_HEADER), UTF_8);
-    return name.isEmpty()
-        ? "unnamed"
-        : Wording.cut(name, LONGEST_OPERATOR);
+    String name = request.encodedHeader(ClusterAccess.OPERATOR_HEADER);
+    return name.isEmpty() ? "unnamed" : Wording.cut(name, LONGEST_OPERATOR);
   }
 }

@@ -64,7 +64,11 @@ public final class EventText {
     if ((dn != null ? bin.lastHolder(dn) : bin.withUuid(name)) instanceof RecycleBin.Item deleted) {
       return deleted.id();
     }
-    throw new IllegalArgumentException(
+    throw noEntry(name);
+  }
+
+  public static IllegalArgumentException noEntry(String name) {
+    return new IllegalArgumentException(
         "there is no entry " + name + ", live or deleted; give a renamed entry's present name");
   }
 
@@ -113,7 +117,7 @@ public final class EventText {
 
   public ShownChange show(Event event) {
     return new ShownChange(
-        Instant.ofEpochMilli(event.stamp().timeMillis()).toString(),
+        Wording.exactTime(event.stamp().timeMillis()),
         nameOf(event.entry()),
         nameOf(event.author()),
         event.author().hasProxy() ? nameOf(event.author().proxy()) : "",

@@ -231,10 +231,32 @@ class AuditedReadsTest {
     search(admin, Clinic.BASE, "(roomNumber=none)", "1.1");
     assertThat(reads()).hasSize(1);
     rule("ward", "ratchetScope: " + WARD);
-    search(admin, Clinic.BASE, "(uid=outside)", "1.1");
+    search(admin, PEOPLE, "(uid=outside)", "1.1");
     assertThat(reads()).hasSize(1);
     search(admin, Clinic.BASE, "(uid=inside)", "1.1");
     assertThat(reads()).hasSize(2);
+    search(admin, Clinic.BASE, "(&(uid=inside)(employeeType=guess))", "1.1");
+    assertThat(reads()).hasSize(3);
+  }
+
+  @Test
+  void aNameGivesItsAttributeAway() throws Exception {
+    rule("names", "ratchetAttribute: uid");
+    search(admin, PEOPLE, "(employeeType=" + VALUE + ")", "1.1");
+    assertThat(reads()).singleElement().asString().contains("reveals uid");
+  }
+
+  @Test
+  void soDoesAFeedThatAnEntryLeaves() throws Exception {
+    try (LDAPConnection client = asynchronous()) {
+      SearchRequest request =
+          new SearchRequest(new Found(), WARD, SearchScope.SUB, is("carLicense"), "1.1");
+      request.addControl(new ContentSyncRequestControl(ContentSyncRequestMode.REFRESH_AND_PERSIST));
+      var _ = client.asyncSearch(request);
+      Expect.eventually(() -> reads().size() == 1);
+      admin.modify(INSIDE, new Modification(ModificationType.REPLACE, "carLicense", "new"));
+      Expect.eventually(() -> reads().size() == 2);
+    }
   }
 
   @Test

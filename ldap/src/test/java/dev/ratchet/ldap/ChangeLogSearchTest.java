@@ -378,6 +378,22 @@ class ChangeLogSearchTest {
     assertThat(searchLines()).isEqualTo(2);
   }
 
+  @Test
+  void soDoesOneWhoseEntryHasLeftTheScope() throws Exception {
+    admin.add("dn: " + CLOSED, "objectClass: organizationalUnit");
+    admin.add(
+        "dn: cn=cars,cn=config",
+        "objectClass: ratchetAuditRule",
+        "ratchetAttribute: carLicense",
+        "ratchetScope: " + CLOSED);
+    add("uid=ann," + CLOSED);
+    long number = lastNumber() + 1;
+    replace("uid=ann," + CLOSED, "carLicense", "hush");
+    admin.modifyDN("uid=ann," + CLOSED, "uid=ann", true, PEOPLE);
+    admin.search(LOG, SearchScope.ONE, "(changeNumber=" + number + ")");
+    assertThat(searchLines()).isEqualTo(1);
+  }
+
   private long searchLines() throws IOException {
     return Files.readAllLines(home.resolve("audit.log")).stream()
         .filter(line -> line.contains("\"operation\":\"search\"") && line.contains("carLicense"))

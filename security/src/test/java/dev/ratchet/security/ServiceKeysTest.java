@@ -135,7 +135,8 @@ class ServiceKeysTest extends TwoServers {
                 .isEqualTo(53);
         case "both" ->
             server.save(
-                set(BOB, "userPassword", hash("clientPass")) + "|-|replace: %s|%<s: %s".formatted(NT, HASH));
+                set(BOB, "userPassword", hash("clientPass"))
+                    + "|-|replace: %s|%<s: %s".formatted(NT, HASH));
         case "plain" -> server.save(set(BOB, "userPassword", "earlier"));
         case "wait" -> pass(61_000);
         default ->

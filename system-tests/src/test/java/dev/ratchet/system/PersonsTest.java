@@ -1,10 +1,14 @@
 package dev.ratchet.system;
 
 import static dev.ratchet.system.Cluster.eventually;
+import static java.net.http.HttpRequest.BodyPublishers.noBody;
+import static java.net.http.HttpResponse.BodyHandlers.discarding;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.unboundid.ldap.sdk.LDAPConnection;
+import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.admin.api.Invocation;
 import dev.ratchet.admin.api.Messages.CommandSignIn;
 import dev.ratchet.admin.api.Messages.Person;
@@ -19,6 +23,9 @@ import dev.ratchet.security.policy.Role;
 import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -264,6 +271,49 @@ class PersonsTest {
         assertThat(as(cluster, "operator", "s0", "remove", "s2").ok()).contains("only secret 2.");
         operator.bytes(url, "gone?address=" + s2, "");
       }
+    }
+  }
+
+  @Test
+  void noHeaderHidesACommandAndNoStatusNamesAHiddenPerson() throws Exception {
+    try (Cluster cluster = clusterWithRoles()) {
+      LabServer s0 = cluster.lab().server("s0");
+      String hide =
+          "dn: cn=hide,cn=config\nchangetype: add\nobjectClass: ratchetReadRule\nratchetScope: %s\n"
+              .formatted(dn("auditor"));
+      cluster.modify("s0", hide).ok();
+      URI ldap = URI.create(s0.ldapUrl());
+      try (var _ =
+          new LDAPConnection(ldap.getHost(), ldap.getPort(), dn("auditor"), "auditor-password")) {
+        assertThat(as(cluster, "administrator", "s0", "status", "--json").ok())
+            .contains(dn("auditor"));
+        assertThat(as(cluster, "monitor", "s0", "status", "--json").ok())
+            .doesNotContain(dn("auditor"));
+      }
+
+      Keyring secret = Credentials.load(cluster.lab().credentials());
+      var signIn =
+          new CommandSignIn(
+              "administrator", "administrator-password", new Invocation("drain", "", "", false));
+      Ticket ticket =
+          new AdminClient(() -> secret, Cluster.PATIENCE)
+              .post(s0.consoleUrl(), "voucher/command", signIn, Ticket.class);
+      String path = "/api/drain?padding=" + "x".repeat(2000) + "&withdraw=yes";
+      HttpRequest.Builder request =
+          HttpRequest.newBuilder(URI.create(s0.consoleUrl()).resolve(path))
+              .header("Authorization", ClusterAccess.TICKET + ticket.text())
+              .header(ClusterAccess.COMMAND_HEADER, "drain 100%");
+      try (HttpClient http = HttpClient.newHttpClient()) {
+        assertThat(http.send(request.POST(noBody()).build(), discarding()).statusCode())
+            .isEqualTo(200);
+        request.GET().header(ClusterAccess.READ_ONLY_HEADER, "99-elsewhere");
+        assertThat(http.send(request.build(), discarding()).statusCode()).isEqualTo(404);
+      }
+      assertThat(lines(cluster))
+          .filteredOn(line -> line.contains("drain 100%; " + path))
+          .satisfiesExactly(
+              first -> assertThat(first).contains("\"command-begun\""),
+              second -> assertThat(isCommand(second, "administrator", 0, "drain")).isTrue());
     }
   }
 

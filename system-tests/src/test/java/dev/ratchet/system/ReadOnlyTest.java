@@ -11,6 +11,7 @@ import dev.ratchet.lab.LabServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
@@ -101,6 +102,24 @@ class ReadOnlyTest {
       awaitFindingOf("r1", "ALARM. The tls-certificate ends");
       awaitFindingOf("r1", "cannot send its audit log");
       assertThat(cluster.ratchet("status", "--check").exitCode()).isOne();
+    }
+  }
+
+  @Test
+  void theStatusFailsForOneThatIsFullAndNamesItsLargestUser() throws Exception {
+    cluster = Cluster.up("--servers", 2);
+    cluster.lab("join", "r1", "--read-only").ok();
+    cluster.awaitServing("r1");
+    eventually(() -> cluster.ratchet("settings", "set", "max-connections", 100).ok());
+    List<LDAPConnection> leaked = new ArrayList<>();
+    try {
+      for (int i = 0; i < 110; i++) {
+        Cluster.untilTaken(() -> leaked.add(cluster.connect("r1")));
+      }
+      awaitFindingOf("r1", "ALARM. It is at max-connections");
+      awaitFindingOf("r1", "largest users is cn=admin");
+    } finally {
+      leaked.forEach(LDAPConnection::close);
     }
   }
 

@@ -45,6 +45,9 @@ public record ServerReport(
     Clients clients,
     @Nullable List<SettingReport> settings) {
 
+  public static final String FULL =
+      "It is at max-connections, and closes connections of its largest users. Mend those, or raise the limit.";
+
   public static final String SERVING = "serving";
   public static final String DRAINED = "drained";
   public static final String UNREACHABLE = "unreachable";

@@ -20,6 +20,7 @@ import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Domain;
 import dev.ratchet.security.Security;
 import dev.ratchet.security.policy.Caller;
+import dev.ratchet.security.policy.Configuration;
 import dev.ratchet.security.policy.Role;
 import dev.ratchet.security.policy.Standing;
 import dev.ratchet.security.policy.Tenure;
@@ -130,15 +131,17 @@ public final class AdminSessions {
 
   static @Nullable Caller bind(
       SignIn given, String clientAddress, Security security, Directory directory) {
-    String name =
-        given.name().equals("admin") ? security.operator().dn() : bindName(given.name(), directory);
+    String name = bindName(given.name(), directory);
     BindResult bind =
         Replicas.await(security.bind(name, given.password().getBytes(UTF_8), clientAddress));
     security.audit().awaitLines();
     return isAccepted(bind) && !bind.caller().isAnonymous() ? bind.caller() : null;
   }
 
-  /** The name as a simple bind takes it, or else as a uid, or else as a sAMAccountName. */
+  /**
+   * The name as a simple bind takes it, or else as a uid, or else as a sAMAccountName. If nobody
+   * has the name admin, that stands for cn=admin.
+   */
   static String bindName(String typed, Directory directory) {
     if (Dn.parseOrNull(typed) != null) {
       return typed;
@@ -148,7 +151,10 @@ public final class AdminSessions {
             name, AccountName.asBindName(name), Domain.shortName(directory.base()) + "\\" + name)
         .filter(each -> new BindName(each, directory).account() != null)
         .findFirst()
-        .orElse(AccountName.asBindName(name));
+        .orElse(
+            name.equals("admin")
+                ? new Configuration(directory).rootDn().toString()
+                : AccountName.asBindName(name));
   }
 
   /** The session rests on the first kind of roles that the account has. */

@@ -71,7 +71,7 @@ public record Browser(Directory directory, ReadTrail trail) {
     latest.stream()
         .filter(each -> each.value() != null)
         .forEach(each -> note(entry, directory.schema().attr(each.attribute()).type()));
-    return latest.stream().map(Browser::stamp).toList();
+    return latest.stream().map(this::stamp).toList();
   }
 
   public AttributeView values(String dn, String attribute, int page) {
@@ -114,16 +114,10 @@ public record Browser(Directory directory, ReadTrail trail) {
         throw HttpRefusal.badRequest(String.valueOf(e.getMessage()));
       }
     }
-    NameSearch names = new NameSearch(directory, text);
+    NameSearch names = new NameSearch(directory, text).leaving(trail);
     List<Line> exact = new ArrayList<>();
     search(createEqualityFilter("uid", text), _ -> true, 0, exact);
-    return search(
-        names.candidates(), entry -> names.matches(entry, type -> tests(type, entry)), page, exact);
-  }
-
-  private boolean tests(AttributeType type, Entry entry) {
-    trail.tests(type, entry, false);
-    return true;
+    return search(names.candidates(), entry -> names.matches(entry, _ -> true), page, exact);
   }
 
   /**
@@ -215,25 +209,26 @@ public record Browser(Directory directory, ReadTrail trail) {
             ? all.values()
             : List.of();
     int end = (page + 1) * PAGE;
-    List<String> texts =
-        values.stream()
-            .limit(end)
-            .map(value -> ReadAccess.secret(attr.type()) ? "(hidden)" : text(value))
-            .toList();
+    List<String> texts = values.stream().limit(end).map(value -> text(attr.type(), value)).toList();
     return new AttributeView(attr.name(), texts, values.size(), values.size() > end);
   }
 
-  private static StampView stamp(Stamped stamped) {
+  private StampView stamp(Stamped stamped) {
     byte[] value = stamped.value();
+    AttributeType type = directory.schema().attr(stamped.attribute()).type();
     Stamp stamp = stamped.stamp();
     return new StampView(
         stamped.attribute()
-            + (value == null ? "" : ": " + text(value))
+            + (value == null ? "" : ": " + text(type, value))
             + (stamped.present() ? "" : " (removed)"),
         stamp.version(),
         stamp.timeMillis(),
         stamp.origin().equals(RunId.IMPORT) ? "import" : stamp.origin().toString().substring(0, 12),
         stamp.originUsn());
+  }
+
+  private static String text(AttributeType type, byte[] value) {
+    return ReadAccess.secret(type) ? ReadAccess.HIDDEN : text(value);
   }
 
   private static String text(byte[] value) {

@@ -22,6 +22,11 @@ public final class CommandAudit {
     write("command", client, actor, result, words + "; " + note);
   }
 
+  /** Before the change is made, so that a crash or a hang leaves a trace. */
+  public void begun(String client, String actor, String words, String note) {
+    write("command-begun", client, actor, ResultCode.SUCCESS, words + "; " + note);
+  }
+
   /** An unattended command is not counted, or the alert would fire every night and be ignored. */
   public void secretUsed(String client, String actor, String words, boolean unattended) {
     if (!unattended) {

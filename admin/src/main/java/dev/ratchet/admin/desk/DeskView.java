@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ratchet.admin.api.Desk;
 import dev.ratchet.admin.http.HttpRefusal;
 import dev.ratchet.directory.Directory;
-import dev.ratchet.directory.entry.Attribute;
 import dev.ratchet.directory.entry.Bars;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.Members;
@@ -15,7 +14,6 @@ import dev.ratchet.directory.recycle.Tombstone;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
-import dev.ratchet.history.ShownChange;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
@@ -89,7 +87,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
 
   /** It reads the whole recycle bin. */
   public Desk.Results findDeleted(String text) {
-    NameSearch names = new NameSearch(directory, text);
+    NameSearch names = new NameSearch(directory, text).leaving(access.trail());
     RecycleBin.Choice found =
         new RecycleBin(directory)
             .newest(
@@ -113,7 +111,7 @@ public record DeskView(Directory directory, Security security, ReadAccess access
       return new Desk.Results(
           Stream.ofNullable(directory.get(dn)).filter(wanted).map(this::found).toList(), false);
     }
-    NameSearch names = new NameSearch(directory, text);
+    NameSearch names = new NameSearch(directory, text).leaving(access.trail());
     Map<Long, Desk.Found> found = new LinkedHashMap<>();
     LongStream.of(directory.holding(Types.UID, text.getBytes(UTF_8), MAX_FOUND))
         .mapToObj(directory::get)
@@ -210,9 +208,11 @@ public record DeskView(Directory directory, Security security, ReadAccess access
   /** Dynamic ones too. */
   List<Desk.Found> groupsOf(Entry account) {
     List<Desk.Found> groups = new ArrayList<>();
+    access.trail().shows(account, Types.MEMBER_OF);
     ReadAccess searching = security.searchAccess(access.rights().caller());
     Filter holders =
         new Filter.Or(MEMBERS.stream().<Filter>flatMap(type -> holding(type, account)).toList());
+    access.trail().tests(holders, directory.get(EntryId.BASE), true);
     Cursor cursor =
         search(
             holders,
@@ -278,62 +278,6 @@ public record DeskView(Directory directory, Security security, ReadAccess access
                     entry.row().hasMembers(Objects.requireNonNull(MemberKind.of(type.name())))))
         .distinct()
         .toList();
-  }
-
-  /** A change to one of their accounts, without what is hidden from them. */
-  public ShownChange seen(ShownChange change, Entry account) {
-    List<ShownChange.Values> attributes = new ArrayList<>();
-    for (ShownChange.Values values : change.attributes()) {
-      Attr attr = directory.schema().attr(values.name());
-      if (ReadAccess.secret(attr.type()) || access.attribute(account, attr.type())) {
-        ShownChange.Values shown =
-            new ShownChange.Values(
-                values.name(),
-                seen(account, attr, values.oldValues()),
-                seen(account, attr, values.newValues()),
-                values.note());
-        if (shown.oldValues().size() + shown.newValues().size() + shown.note().length() > 0) {
-          attributes.add(shown);
-        }
-      }
-    }
-    return new ShownChange(
-        change.time(),
-        change.dn(),
-        seenName(change.author()),
-        seenName(change.proxy()),
-        change.command(),
-        change.server(),
-        change.operation(),
-        seenName(change.oldDn()),
-        seenName(change.newDn()),
-        attributes);
-  }
-
-  /** A change to an entry that is hidden, or may have been: only its time, author and kind. */
-  public ShownChange unseen(ShownChange change) {
-    return new ShownChange(
-        change.time(),
-        "(hidden)",
-        seenName(change.author()),
-        seenName(change.proxy()),
-        change.command(),
-        change.server(),
-        change.operation(),
-        "",
-        "",
-        List.of());
-  }
-
-  private List<String> seen(Entry account, Attr attr, List<String> values) {
-    return values.stream()
-        .filter(value -> access.pastValue(account, attr, value.getBytes(UTF_8)))
-        .toList();
-  }
-
-  private String seenName(String name) {
-    Attribute value = Attribute.of(Types.MEMBER.attr(), List.of(name.getBytes(UTF_8)));
-    return access.asSeen(value) == null ? "(hidden)" : name;
   }
 
   /**

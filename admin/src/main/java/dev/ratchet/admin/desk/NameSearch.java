@@ -10,6 +10,7 @@ import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.AttributeType;
+import dev.ratchet.security.access.ReadTrail;
 import dev.ratchet.state.change.EntryId;
 import java.text.Normalizer;
 import java.util.Comparator;
@@ -63,6 +64,13 @@ public final class NameSearch {
   public NameSearch(Directory directory, String text) {
     this.directory = directory;
     words = Stream.of(text.split("(?U)[\\s,]+")).filter(word -> !fold(word).isEmpty()).toList();
+  }
+
+  /** It tests the naming attributes, whatever the indexes find. */
+  public NameSearch leaving(ReadTrail trail) {
+    Entry base = directory.get(EntryId.BASE);
+    NAMING.forEach(name -> trail.tests(directory.schema().type(name), base, true));
+    return this;
   }
 
   /** Finds at least the entries that {@link #matches}, by their longest word. */

@@ -1,10 +1,13 @@
 package dev.ratchet.admin.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ratchet.admin.api.ClusterAccess;
 import dev.ratchet.platform.Json;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.URI;
+import java.net.URLDecoder;
 import java.util.List;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
@@ -42,6 +45,15 @@ public record AdminRequest(
   /** A header, or the empty string. */
   public String header(String name) {
     return head.headers().get(name, "");
+  }
+
+  /** A header that is encoded like a parameter. */
+  public String encodedHeader(String name) {
+    try {
+      return URLDecoder.decode(header(name), UTF_8);
+    } catch (IllegalArgumentException malformed) {
+      return header(name);
+    }
   }
 
   public long number(String name) {

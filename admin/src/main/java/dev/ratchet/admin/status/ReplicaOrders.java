@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** What operators tell this server's replica to do. */
 public record ReplicaOrders(Server server, Replicas replicas) {
@@ -42,9 +43,9 @@ public record ReplicaOrders(Server server, Replicas replicas) {
         new Removed(replica.operator().removed().stream().map(Replicas::member).toList()));
   }
 
-  public Note readmit(String nameOrAddress, boolean acceptsLoss) {
+  public Note readmit(String nameOrAddress, boolean acceptsLoss, UnaryOperator<String> names) {
     if (!acceptsLoss) {
-      server.directory().ifPresent(ReplicaOrders::requireNothingForgotten);
+      server.directory().ifPresent(directory -> requireNothingForgotten(directory, names));
     }
     return replicas.ask(replica -> {
       String address =
@@ -57,13 +58,16 @@ public record ReplicaOrders(Server server, Replicas replicas) {
     });
   }
 
-  private static void requireNothingForgotten(Directory directory) {
+  private static void requireNothingForgotten(Directory directory, UnaryOperator<String> names) {
     List<String> attributes = new ArrayList<>();
     for (EarlyForgetting each : EarlyForgetting.all(directory.published().store())) {
       if (directory.get(each.entry()) instanceof Entry entry) {
         attributes.add(
             "%s of %s (up to %s)"
-                .formatted(each.attribute(), entry.dn(), Instant.ofEpochMilli(each.version())));
+                .formatted(
+                    each.attribute(),
+                    names.apply(entry.toString()),
+                    Instant.ofEpochMilli(each.version())));
       }
     }
     if (!attributes.isEmpty()) {

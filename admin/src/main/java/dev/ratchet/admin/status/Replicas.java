@@ -39,6 +39,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
 /** What operators ask of this server's replica. All of it works at the gate. */
 public final class Replicas {
@@ -143,11 +144,11 @@ public final class Replicas {
 
   /** For those that need not know whether it is ready. */
   public ServerReport report() {
-    return report("");
+    return report("", UnaryOperator.identity());
   }
 
-  /** With the {@link ReadinessCheck#obstacle}. */
-  public ServerReport report(String obstacle) {
+  /** With the {@link ReadinessCheck#obstacle}, and clients' names as the caller may see them. */
+  public ServerReport report(String obstacle, UnaryOperator<String> names) {
     ReplicaStatus status;
     List<String> removed;
     List<Member> everyone;
@@ -225,7 +226,8 @@ public final class Replicas {
         new ServerReport.Clients(
             obstacle,
             server.ldap().largestUsers(LARGEST_USERS).stream()
-                .map(user -> new ServerReport.Clients.User(user.name(), user.connections()))
+                .map(user ->
+                    new ServerReport.Clients.User(names.apply(user.name()), user.connections()))
                 .toList()),
         SettingReport.of(server.config(), server.clusterSettings()));
   }
@@ -234,8 +236,7 @@ public final class Replicas {
     if (server.ldap().sendsClientsAway()) {
       return List.of(ServerReport.PORT_CLOSED);
     } else if (server.ldap().isFull()) {
-      return List.of(
-          "It is at max-connections, and closes connections of its largest users. Mend those, or raise the limit.");
+      return List.of(ServerReport.FULL);
     }
     return obstacle.startsWith(ReadinessCheck.SLOW)
         ? List.of("It is far slower than the rest of its site, so /ready fails. Check its machine.")

@@ -30,6 +30,25 @@ class BrowserTest {
     SmallHeap.run(BrowserTest.class, folder, "");
   }
 
+  @Test
+  void aStampShowsNoValueThatHasBecomeASecret(@TempDir Path folder) throws Exception {
+    String pin = "attributeTypes: ( 1.2.3.4 NAME 'doorPin' %s )";
+    String plain = pin.formatted("SUP description");
+    try (WritableStore store = new WritableStore(folder)) {
+      store.save(
+          modify("cn=schema", "add: attributeTypes|" + plain),
+          modify(
+              NURSES,
+              "add: objectClass|objectClass: extensibleObject|-|add: doorPin|doorPin: hush"),
+          modify(
+              "cn=schema",
+              "delete: attributeTypes|%s|-|add: attributeTypes|%s"
+                  .formatted(plain, pin.formatted("SUP userPassword"))));
+      EntryView shown = new Browser(store.directory, new ReadTrail(null, List::of)).entry(NURSES);
+      assertThat(shown.stamps().toString()).contains("doorPin").doesNotContain("hush");
+    }
+  }
+
   static void main(String[] words) throws Exception {
     try (WritableStore store = new WritableStore(Path.of(words[0], "store"));
         ExecutorService threads = Executors.newFixedThreadPool(PAGES)) {

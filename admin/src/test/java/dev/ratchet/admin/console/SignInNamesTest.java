@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.security.signin.BindName;
 import dev.ratchet.write.fixture.TwoStores;
+import dev.ratchet.write.fixture.WritableStore;
 import org.junit.jupiter.api.Test;
 
 class SignInNamesTest extends TwoStores {
@@ -29,6 +30,13 @@ class SignInNamesTest extends TwoStores {
     for (String name : new String[] {"", " ", "nobody", "u:", "*", "a\\", "both"}) {
       assertThat(account(name)).as(name).isEmpty();
     }
+  }
+
+  @Test
+  void adminIsTheAdministratorUnlessAnAccountHasThatName() {
+    assertThat(account("admin")).isEqualTo(WritableStore.ADMIN);
+    east.save(modify(ANN, "add: uid|uid: admin"));
+    assertThat(account("admin")).isEqualTo(ANN);
   }
 
   private String account(String typed) {

@@ -1,9 +1,9 @@
 package dev.ratchet.directory.search;
 
-import dev.ratchet.platform.Wording;
 import dev.ratchet.directory.index.Catalog;
 import dev.ratchet.directory.index.Grams;
 import dev.ratchet.directory.published.PublishedState;
+import dev.ratchet.platform.Wording;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Types;

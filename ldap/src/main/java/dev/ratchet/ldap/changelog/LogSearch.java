@@ -7,6 +7,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.changelog.LogRecord;
 import dev.ratchet.changelog.LogSource;
 import dev.ratchet.changelog.Slice;
+import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.published.Dependence;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.ldap.message.LdapReply;
@@ -226,7 +227,7 @@ public final class LogSearch {
         LogRecord record = unsent.next();
         if (goesOnFromNumber && sight.changesAt(record)) {
           throw cannotGoOn("what you may read has changed near " + next);
-        } else if (!offer(entries.show(next++, record), out)) {
+        } else if (!offer(entries.show(next++, record), record, out)) {
           return new LdapReply(ResultCode.SIZE_LIMIT_EXCEEDED, "");
         }
       } else if (answer(RECORDS_A_READ) instanceof Slice slice) {
@@ -290,18 +291,18 @@ public final class LogSearch {
   }
 
   /** False if the client's size limit leaves no room for it. */
-  private boolean offer(LogEntries.Shown shown, BerWriter out) {
+  private boolean offer(LogEntries.Shown shown, LogRecord record, BerWriter out) {
     ReadTrail trail = access.trail();
+    List<Entry> places = sight.auditedPlaces(record, shown.target());
     if (testsChanges) {
-      shown.types().forEach(type -> trail.shows(shown.target(), type));
+      trail.showsPast(places, shown.types());
     }
     if (!filter.matches(shown.entry())) {
       return true;
     } else if (query.sizeLimit() > 0 && sent >= query.sizeLimit()) {
       return false;
     }
-    shown.types().forEach(type -> trail.shows(shown.target(), type));
-    trail.sends(shown.target());
+    trail.sendsPast(places, shown.types());
     send(shown.entry(), out);
     return true;
   }

@@ -110,6 +110,18 @@ final class Sight {
     return places.stream().allMatch(access::entry) ? record.with(editsOf(record, places)) : null;
   }
 
+  /** Where its entry lay then, and lies now. None if that is unknown. */
+  List<Entry> auditedPlaces(LogRecord record, @Nullable Entry now) {
+    if (now == null) {
+      return List.of();
+    }
+    List<Entry> places = placesIn(record);
+    // A scope may have been renamed since.
+    places.addAll(past.asOf(now, record.millis()));
+    places.add(now);
+    return places;
+  }
+
   private List<Entry> placesIn(LogRecord record) {
     List<Entry> places = new ArrayList<>(3);
     places.add(past.named(record.entry(), Dn.of(record.name())));

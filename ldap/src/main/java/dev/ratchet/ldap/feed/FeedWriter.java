@@ -63,6 +63,7 @@ public final class FeedWriter {
   }
 
   void deleted(UUID uuid, byte[] dn, BerWriter out) {
+    entries.tellsOfAbsence();
     inState(DELETE, uuid, dn, List.of(), null, out);
   }
 
@@ -90,6 +91,7 @@ public final class FeedWriter {
 
   /** Without their names, which the caller may have no right to read. */
   void gone(List<UUID> uuids, FeedCookie held, BerWriter out) {
+    uuids.forEach(_ -> entries.tellsOfAbsence());
     info(
         out,
         () -> {

@@ -1,6 +1,5 @@
 package dev.ratchet.ldap.message;
 
-import dev.ratchet.platform.Wording;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.ldap.wire.BerException;
@@ -8,6 +7,7 @@ import dev.ratchet.ldap.wire.BerWriter;
 import dev.ratchet.ldap.wire.Tag;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
+import dev.ratchet.platform.Wording;
 import dev.ratchet.security.route.Reply;
 import java.util.ArrayList;
 import java.util.List;

@@ -119,6 +119,13 @@ public record EntryWriter(
     return shown;
   }
 
+  /**
+   * A feed says that an entry has left its result, which the audit counts like one that is sent.
+   */
+  public void tellsOfAbsence() {
+    access.trail().sends(null);
+  }
+
   /** Writes all of these attributes, whatever was asked for. */
   public void write(byte[] dn, List<Attribute> attributes, BerWriter out) {
     int result = out.begin(Tag.SEARCH_ENTRY);

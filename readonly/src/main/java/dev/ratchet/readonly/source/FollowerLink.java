@@ -1,8 +1,8 @@
 package dev.ratchet.readonly.source;
 
-import dev.ratchet.platform.Wording;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.SessionToken;
+import dev.ratchet.platform.Wording;
 import dev.ratchet.readonly.link.Call;
 import dev.ratchet.readonly.link.Credential;
 import dev.ratchet.readonly.link.Link;

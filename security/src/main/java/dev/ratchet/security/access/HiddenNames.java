@@ -2,6 +2,7 @@ package dev.ratchet.security.access;
 
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
+import dev.ratchet.directory.entry.DeletedName;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.schema.Attr;
@@ -15,6 +16,7 @@ import dev.ratchet.write.request.ValueList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -36,7 +38,8 @@ record HiddenNames(ReadAccess access, Directory directory) {
   }
 
   /** A name without an entry goes by the nearest one above it, so that it looks no different. */
-  boolean hides(Dn dn) {
+  boolean hides(Dn given) {
+    Dn dn = Objects.requireNonNullElse(DeletedName.lastName(given), given);
     if (!dn.isWithin(directory.base())
         || !access.rights().readRules().mayHide(dn, access.rights())) {
       return false;

@@ -1,19 +1,16 @@
 package dev.ratchet.security.access;
 
-import dev.ratchet.write.request.Refusal;
-import dev.ratchet.model.Lists;
 import com.unboundid.ldap.sdk.ResultCode;
-import java.util.HashSet;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.model.Lists;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.SentKeys.Unpaired;
 import dev.ratchet.security.signin.ServiceKeys;
 import dev.ratchet.write.request.Mod;
-import dev.ratchet.write.request.ValueList;
-import java.util.HashMap;
+import dev.ratchet.write.request.Refusal;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +63,7 @@ final class KeyEdits {
     }
     boolean awaitsKeys = hashed && keysIn(write.given()).isEmpty();
     caller.sentKeys().put(account.id(), awaitsKeys ? AWAITING_ALL : Unpaired.NONE, records.now());
-    return derived.mods(write, records.now());
+    return derived.mods(write, records.now(), _ -> false);
   }
 
   private Unpaired before(Entry account, long millis) {

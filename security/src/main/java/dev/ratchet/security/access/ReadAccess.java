@@ -1,5 +1,7 @@
 package dev.ratchet.security.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.Directory;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What one caller may read during one request. Several threads may ask at once. */
 public final class ReadAccess implements Reader {
+  /** What pages and commands show in place of a name or a value. */
+  public static final String HIDDEN = "(hidden)";
+
   private final Caller caller;
   private final Directory directory;
   private final Configuration configuration;
@@ -266,6 +271,13 @@ public final class ReadAccess implements Reader {
     }
     List<byte[]> shown = hiddenNames().shown(whole.values());
     return shown.isEmpty() ? null : Attribute.of(whole.attr(), shown);
+  }
+
+  /** Any text, unless it is the name of a hidden entry. */
+  public String seenName(String name) {
+    return hidesNamesIn(Types.MEMBER.attr()) && hiddenNames().hides(name.getBytes(UTF_8))
+        ? HIDDEN
+        : name;
   }
 
   /** Whether some of the attribute's values may name entries that are hidden from the caller. */

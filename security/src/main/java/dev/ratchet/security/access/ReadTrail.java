@@ -5,6 +5,7 @@ import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
+import dev.ratchet.schema.Rdn;
 import dev.ratchet.security.policy.AuditRule;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,12 +104,49 @@ public final class ReadTrail {
   public void sends(@Nullable Entry entry) {
     if (log != null) {
       entries++;
-      for (int i = 0; i < rules.size() && !inScope; i++) {
-        inScope = rules.get(i).isOfWholeEntries() && rules.get(i).covers(entry);
+      names(entry);
+    }
+  }
+
+  /**
+   * The answer has a past change of these attributes.
+   *
+   * @param places where its entry lay then and lies now; none if that is unknown
+   */
+  public void sendsPast(List<Entry> places, List<AttributeType> types) {
+    showsPast(places, types);
+    sends(places.isEmpty() ? null : places.getFirst());
+    if (log != null) {
+      places.forEach(this::names);
+    }
+  }
+
+  /** The same for one that the answer only rests on. */
+  public void showsPast(List<Entry> places, List<AttributeType> types) {
+    for (AttributeType type : types) {
+      if (places.isEmpty()) {
+        shows(null, type);
       }
-      if (inScope || !tested.isEmpty()) {
-        owesLine = true;
+      places.forEach(place -> shows(place, type));
+    }
+  }
+
+  private void names(@Nullable Entry entry) {
+    for (int i = 0; i < rules.size(); i++) {
+      AuditRule rule = rules.get(i);
+      if (rule.isOfWholeEntries()) {
+        inScope = inScope || rule.covers(entry);
+      } else if (entry != null) {
+        for (Rdn.Ava ava : entry.dn().rdn().avas()) {
+          AttributeType type = entry.schema().type(ava.type().name());
+          if (rule.names(type) && rule.covers(entry) && !shown.contains(type)) {
+            note(type, revealed);
+          }
+        }
       }
+    }
+    if (inScope || !tested.isEmpty()) {
+      owesLine = true;
     }
   }
 
@@ -193,11 +231,8 @@ public final class ReadTrail {
   private boolean isRuled(AttributeType type, @Nullable Entry entry, boolean below) {
     for (int i = 0; i < rules.size(); i++) {
       AuditRule rule = rules.get(i);
-      // A rule on whole entries would otherwise cover every search from the top.
-      if (rule.isOfWholeEntries()
-          ? type.known() && rule.covers(entry)
-          : rule.names(type)
-              && (rule.covers(entry) || (below && entry != null && rule.liesBelow(entry)))) {
+      if ((rule.isOfWholeEntries() ? type.known() : rule.names(type))
+          && (rule.covers(entry) || (below && entry != null && rule.liesBelow(entry)))) {
         return true;
       }
     }

@@ -1,8 +1,8 @@
 package dev.ratchet.security.audit;
 
-import dev.ratchet.platform.Wording;
 import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.platform.Periodic;
+import dev.ratchet.platform.Wording;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

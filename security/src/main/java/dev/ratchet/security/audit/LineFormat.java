@@ -1,9 +1,9 @@
 package dev.ratchet.security.audit;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.ratchet.platform.Wording;
 import static dev.ratchet.security.audit.AuditLog.clip;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.platform.Wording;
 import java.io.ByteArrayOutputStream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;

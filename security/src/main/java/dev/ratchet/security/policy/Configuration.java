@@ -1,9 +1,9 @@
 package dev.ratchet.security.policy;
 
-import dev.ratchet.directory.recycle.PastEntries;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.EndedMembers;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.recycle.PastEntries;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
@@ -227,7 +227,8 @@ public final class Configuration {
     return entry.dn().equals(rootDn)
         || new PastEntries(directory)
             .anyGroupOnceBack(
-                entry, group -> group.isWithin(EntryId.CONFIG) && Rule.read(group, directory) != null);
+                entry,
+                group -> group.isWithin(EntryId.CONFIG) && Rule.read(group, directory) != null);
   }
 
   /**

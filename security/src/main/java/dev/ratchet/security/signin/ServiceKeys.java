@@ -61,8 +61,10 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
   /**
    * Replaces each key that the account has or should have. One that cannot be made is removed. So
    * is one that it lacks, which a reset on another server may be giving it.
+   *
+   * @param belongs whether the key that an attribute holds is known to be of the newest password
    */
-  public List<Mod> mods(Written account, long now) {
+  public List<Mod> mods(Written account, long now, Predicate<String> belongs) {
     Map<String, List<byte[]>> keys = new LinkedHashMap<>();
     HexFormat hex = HexFormat.of().withUpperCase();
     keys.put(
@@ -80,7 +82,10 @@ public record ServiceKeys(List<byte[]> ntHash, List<byte[]> kerberosKeys) {
       account.replaceIfHeld("krbPasswordExpiration", List.of(), mods);
     }
     keys.forEach((attribute, values) -> {
-      if (account.current != null || !values.isEmpty()) {
+      boolean made = !(attribute.equals(PRINCIPAL_KEY) ? kerberosKeys : ntHash).isEmpty();
+      if (!made && belongs.test(attribute)) {
+        account.replace(attribute, account.held(attribute), mods);
+      } else if (account.current != null || !values.isEmpty()) {
         account.replace(attribute, values, mods);
       }
     });

@@ -34,11 +34,14 @@ public final class Rights {
     return view.all(Kind.ACCESS_RULE).stream().map(this::holds).reduce(Truth.NO, Truth::or);
   }
 
-  /** Whether its secrets are kept as those of a role's holder are. */
+  /**
+   * Whether its secrets are kept as those of a role's holder are. Whether a delete can still be
+   * undone is not modelled.
+   */
   Truth isGuarded() {
     return view.all(Kind.ACCESS_RULE).stream()
         .map(rule -> view.reaches(rule, account))
-        .reduce(Truth.NO, Truth::or);
+        .reduce(view.mayRegainRule(account) ? Truth.MAYBE : Truth.NO, Truth::or);
   }
 
   Truth readsPasswords() {
@@ -133,10 +136,7 @@ public final class Rights {
   /** A value that gives no right may still protect its entry. */
   private boolean isProtected(String entry) {
     boolean holder = new Rights(view, entry).holdsRole().holds();
-    Undecided.unless(
-        holder
-            || view.all(Kind.ACCESS_RULE).stream()
-                .noneMatch(it -> view.reaches(it, entry).holds()));
+    Undecided.unless(holder || !new Rights(view, entry).isGuarded().holds());
     return holder;
   }
 

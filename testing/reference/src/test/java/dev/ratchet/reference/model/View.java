@@ -4,12 +4,17 @@ import dev.ratchet.reference.model.Fact.Defined;
 import dev.ratchet.reference.model.Fact.How;
 import dev.ratchet.reference.model.Fact.Value;
 import dev.ratchet.reference.model.Handles.Kind;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What the administrator sees on a server that has certain writes, in a certain hour. */
@@ -144,7 +149,31 @@ public final class View {
     return chain(group, entry, this::holds);
   }
 
-  /** The same by values that give rights: their entries had their names when they were written. */
+  /** Whether a deleted group or rule could bring an access rule back to the entry. */
+  boolean mayRegainRule(String entry) {
+    return rulesOver(entry, _ -> true).size() > rulesOver(entry, tree::isLive).size();
+  }
+
+  private List<String> rulesOver(String entry, Predicate<String> through) {
+    Set<String> reached = new HashSet<>(Set.of(entry));
+    Deque<String> open = new ArrayDeque<>(reached);
+    for (String inner = open.poll(); inner != null; inner = open.poll()) {
+      for (String outer : facts.entries()) {
+        String member = inner;
+        if (through.test(outer)
+            && Attribute.MEMBERS.stream().anyMatch(list -> stores(outer, list, member) != Truth.NO)
+            && reached.add(outer)) {
+          open.add(outer);
+        }
+      }
+    }
+    return reached.stream().filter(Kind.ACCESS_RULE::has).toList();
+  }
+
+  /**
+   * The same as {@link #reaches} by values that give rights: their entries had their names when
+   * they were written.
+   */
   public Truth admits(String group, String entry) {
     return chain(
         group,

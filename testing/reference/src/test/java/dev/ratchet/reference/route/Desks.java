@@ -1,6 +1,6 @@
 package dev.ratchet.reference.route;
 
-import dev.ratchet.admin.desk.DeskView;
+import dev.ratchet.admin.SeenHistory;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.history.EventText;
 import dev.ratchet.history.HistoryStore;
@@ -63,7 +63,7 @@ public final class Desks implements Route {
   private void checkHistories(Sight sight, Caller caller, List<String> hidden) throws IOException {
     Directory directory = sight.server().directory();
     ReadAccess access = sight.server().security().readAccess(caller);
-    DeskView desk = new DeskView(directory, sight.server().security(), access);
+    SeenHistory desk = new SeenHistory(directory, access, access.trail());
     EventText text = new EventText(directory);
     HistoryStore store = histories.of(sight);
     Histories.record(store, sight.server());
@@ -73,7 +73,8 @@ public final class Desks implements Route {
         Mismatch.requireNone(
             "desk",
             store.page(new Query(entry.id(), null, 0, Long.MAX_VALUE, "")).events().stream()
-                .flatMap(event -> names(desk.seen(text.show(event), entry)))
+                .flatMap(event -> desk.of(event, text, true).stream())
+                .flatMap(Desks::names)
                 .filter(name -> hidden.stream().anyMatch(scope -> isWithin(name, scope)))
                 .map(name -> "shows %s in the history of %s".formatted(name, handle))
                 .toList());
