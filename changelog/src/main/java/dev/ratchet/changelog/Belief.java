@@ -150,7 +150,7 @@ final class Belief {
     for (long id : candidates) {
       if (id != EntryId.NONE && values.directory().getEvenIfHidden(id) instanceof Entry member) {
         LogEdit.Value value =
-            Values.of(Objects.requireNonNullElse(values.places().dn(id), member.dn()), id);
+            Values.of(Objects.requireNonNullElse(values.places().dnInValues(id), member.dn()), id);
         Word word = words.get(key(value));
         // A later edit of the member gets a record of its own.
         boolean isMember =

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Cutter {
   /** Beyond this many, reading the whole directory again is the lesser load. */
-  private static final int MAX_ITEMS = 200_000;
+  private static final int MAX_ENTRIES = 200_000;
 
   /** A DN, and the entry that it lies directly below. */
   private record Where(String dn, long parent) {}
@@ -51,6 +51,7 @@ final class Cutter {
   private final Frontier before;
   private final Frontier after;
   private final Backlog backlog;
+  private final Referrers referrers;
   private final long nowMillis;
   private final Places places;
   private final Values values;
@@ -59,6 +60,8 @@ final class Cutter {
   private final Set<Long> displaced;
   private final RightsChanges rights;
   private final List<Item> items = new ArrayList<>();
+
+  private final Set<Long> reached = new HashSet<>();
 
   /** The name under which the copy has last heard of each entry. */
   private final Map<Long, Where> told = new HashMap<>();
@@ -76,6 +79,7 @@ final class Cutter {
       History history,
       Frontier before,
       Backlog backlog,
+      Settling settling,
       long nowMillis) {
     store = history.store();
     this.before = before;
@@ -83,12 +87,13 @@ final class Cutter {
     this.nowMillis = nowMillis;
     directory = configuration.directory();
     after = before.plus(new Frontier(backlog.heads(), Map.of(), Set.of()));
-    places = new Places(directory, history, before, after);
+    places = new Places(directory, history, before, after, settling);
     values = new Values(directory, places, new EventText(directory));
     views = new Views(directory, places);
     beliefs = new Beliefs(directory.schema());
     displaced = places.displaced();
     rights = new RightsChanges(configuration, places, values);
+    referrers = new Referrers(directory, places, beliefs, settling, rights);
   }
 
   /** Its frontier is a step. */
@@ -137,8 +142,8 @@ final class Cutter {
   private void play(Event event) {
     long id = event.entry();
     long millis = event.stamp().timeMillis();
-    if (id == EntryId.SCHEMA && event.values().stream().anyMatch(Cutter::redefinesAttributes)) {
-      throw new Unlistable("an attribute's definition has changed");
+    if (id == EntryId.SCHEMA) {
+      new Definitions(directory, beliefs).take(event);
     }
     switch (event.kind()) {
       case ADD -> {
@@ -162,10 +167,6 @@ final class Cutter {
       case MEMBERSHIP, UNDO, CUT -> {}
     }
     rights.take(event);
-  }
-
-  private static boolean redefinesAttributes(ValueChange change) {
-    return change.attribute().equalsIgnoreCase("attributeTypes");
   }
 
   /** A name that a conflict has taken from it never shows. */
@@ -205,6 +206,8 @@ final class Cutter {
             .forEach(value -> beliefs.of(id, attr).doubt(shown.apply(value)));
         if (type.equals(Types.MEMBER_END)) {
           doubtMembers(id, change);
+        } else if (shows && kind != LogRecord.Kind.ADD) {
+          edits.forEach(edit -> referrers.doubtOtherNames(beliefs.of(id, attr), attr, edit));
         }
       }
     }
@@ -229,9 +232,8 @@ final class Cutter {
         .membersIn(ends)
         .forEach(member -> {
           for (MemberKind kind : MemberKind.OF_ENTRIES) {
-            if (member.state().link(group, kind) != null
-                && places.dn(member.id()) instanceof Dn dn) {
-              beliefs.of(group, kind.attribute()).doubt(Values.of(dn, member.id()));
+            if (member.state().link(group, kind) != null) {
+              referrers.doubtMember(beliefs.of(group, kind.attribute()), member.id());
             }
           }
         });
@@ -332,8 +334,8 @@ final class Cutter {
     carry(id, millis);
     if (places.dn(id) != null) {
       push(Item.whole(record(LogRecord.Kind.DELETE, id, millis, where(id).dn, null, List.of())));
-      moved.add(id);
     }
+    moved.add(id);
     places.put(id, places.of(id).living(false));
     rights.comesOrGoes(id);
   }
@@ -354,8 +356,8 @@ final class Cutter {
       List<LogEdit> edits = values.of(entry);
       pushRead(LogRecord.Kind.ADD, entry, millis, edits);
       beliefs.add(id, edits);
-      moved.add(id);
     }
+    moved.add(id);
   }
 
   /** Puts the entry where the directory shows it, unless a later cut will. */
@@ -416,7 +418,7 @@ final class Cutter {
   private void addDescendants(Collection<Long> tops, Set<Long> below) {
     ArrayDeque<Long> parents = new ArrayDeque<>(tops);
     while (parents.poll() instanceof Long parent) {
-      for (long child : directory.children(parent, MAX_ITEMS + 1)) {
+      for (long child : directory.children(parent, MAX_ENTRIES + 1)) {
         if (below.add(child)) {
           parents.add(child);
         }
@@ -444,8 +446,8 @@ final class Cutter {
   private void doubtReferrers() {
     moved.addAll(renamed);
     Set<Long> added = new HashSet<>(places.changed());
-    added.removeIf(id -> moved.contains(id) || !places.has(id));
-    new Referrers(directory, places, beliefs, before).doubt(added, moved);
+    added.removeIf(id -> moved.contains(id) || !places.of(id).live());
+    referrers.doubt(added, moved);
   }
 
   private void correctValues() {
@@ -491,12 +493,13 @@ final class Cutter {
 
   private void push(Item item) {
     items.add(item);
-    requireFew(items.size());
+    reached.add(item.record().entry());
+    requireFew(reached.size());
   }
 
   private static void requireFew(int count) {
-    if (count > MAX_ITEMS) {
-      throw new Unlistable("one change has reached over " + MAX_ITEMS + " entries", true);
+    if (count > MAX_ENTRIES) {
+      throw new Unlistable("one change has reached over " + MAX_ENTRIES + " entries", true);
     }
   }
 }

@@ -33,6 +33,10 @@ public record LogEdit(Verb verb, String attribute, List<Value> values) {
     public static Value plain(byte[] bytes) {
       return new Value(bytes, EntryId.NONE);
     }
+
+    int weight() {
+      return 8 + bytes.length;
+    }
   }
 
   private static final List<Verb> VERBS = List.of(Verb.values());
@@ -57,6 +61,10 @@ public record LogEdit(Verb verb, String attribute, List<Value> values) {
   /** Keeps an {@link Item} from taking its event's values of the attribute. No client sees it. */
   static LogEdit none(String attribute) {
     return new LogEdit(Verb.ADD, attribute, List.of());
+  }
+
+  static List<LogEdit> asAdds(List<LogEdit> edits) {
+    return edits.stream().map(edit -> new LogEdit(Verb.ADD, edit.attribute, edit.values)).toList();
   }
 
   static List<LogEdit> difference(String attribute, List<Value> removed, List<Value> added) {
@@ -97,7 +105,7 @@ public record LogEdit(Verb verb, String attribute, List<Value> values) {
   }
 
   int weight() {
-    return attribute.length() + values.stream().mapToInt(value -> 8 + value.bytes.length).sum();
+    return attribute.length() + values.stream().mapToInt(Value::weight).sum();
   }
 
   static LogEdit read(ByteReader in) {

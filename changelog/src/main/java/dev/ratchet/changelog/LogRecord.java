@@ -66,6 +66,10 @@ public record LogRecord(
     return new LogRecord(kind, entry, uuid, millis, name, laterName, other, scopes);
   }
 
+  LogRecord asModify(List<LogEdit> other) {
+    return new LogRecord(Kind.MODIFY, entry, uuid, millis, name, laterName, other, scopes);
+  }
+
   LogRecord under(long other) {
     return new LogRecord(kind, entry, uuid, millis, name, laterName, edits, other);
   }

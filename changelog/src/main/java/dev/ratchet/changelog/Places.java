@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +46,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Places {
   private static final Standing CONTAINER = new Standing(EntryId.BASE, "cn=LostAndFound", false);
+  private static final Dn CONFIG = Dn.of("cn=config");
   private static final Standing UNKNOWN = new Standing(EntryId.NONE, "", false);
 
   private final Directory directory;
   private final History history;
   private final Frontier before;
   private final Frontier after;
+  private final Settling settling;
+  private final Map<Long, Set<Standing>> unsettled = new HashMap<>();
   private final Map<Long, EntryState> states = new HashMap<>();
   private final Map<Long, List<Event>> pasts = new HashMap<>();
   private final Map<Long, Standing> initial = new HashMap<>();
@@ -58,11 +62,12 @@ final class Places {
   private final Map<Long, Optional<Dn>> initialNames = new HashMap<>();
   private Map<Long, Optional<Dn>> names = new HashMap<>();
 
-  Places(Directory directory, History history, Frontier before, Frontier after) {
+  Places(Directory directory, History history, Frontier before, Frontier after, Settling settling) {
     this.directory = directory;
     this.history = history;
     this.before = before;
     this.after = after;
+    this.settling = settling;
   }
 
   /** Of an entry that is live or deleted. It is empty once that is purged. */
@@ -117,17 +122,84 @@ final class Places {
 
   /** Null outside the base. */
   @Nullable Dn dn(long id) {
-    return dn(id, this::of, names);
+    return inBase(dnInValues(id));
   }
 
   @Nullable Dn initialDn(long id) {
-    return dn(id, this::initial, initialNames);
+    return inBase(dn(id, this::initial, initialNames));
+  }
+
+  private @Nullable Dn inBase(@Nullable Dn dn) {
+    return dn != null && dn.isWithin(directory.base()) ? dn : null;
+  }
+
+  /** Values also name the entries below cn=config. */
+  @Nullable Dn dnInValues(long id) {
+    return dn(id, this::of, names);
+  }
+
+  /**
+   * Up to that many of the DNs by which a copy's values may name the entry. A full read comes after
+   * its number, from a server that may have had any of the unsettled renames and lacked the others.
+   */
+  List<Dn> possibleDns(long id, int most) {
+    return possibleDns(id, most, new HashSet<>());
+  }
+
+  private List<Dn> possibleDns(long id, int most, Set<Long> below) {
+    if (isTop(id)) {
+      return Stream.ofNullable(dnInValues(id)).toList();
+    } else if (!below.add(id)) {
+      return List.of(RecycleBin.lostAndFound(directory));
+    }
+    Map<Long, List<Dn>> parents = new HashMap<>();
+    List<Dn> dns =
+        possible(id).stream()
+            .flatMap(at ->
+                parents
+                    .computeIfAbsent(at.parent(), parent -> possibleDns(parent, most, below))
+                    .stream()
+                    .map(parent -> parent.child(Rdn.of(at.rdn()))))
+            .limit(most)
+            .toList();
+    below.remove(id);
+    return dns;
+  }
+
+  /** Where a full read may have found it. */
+  List<Standing> possible(long id) {
+    return Stream.concat(Stream.of(of(id), initial(id)), unsettled(id).stream())
+        .map(at -> at.living(true))
+        .distinct()
+        .toList();
+  }
+
+  private Set<Standing> unsettled(long id) {
+    return unsettled.computeIfAbsent(
+        id,
+        _ -> {
+          EntryState state = state(id);
+          if (!FormerNames.wasEverRenamed(state)
+              || (settling.covers(state.nameStamp()) && settling.covers(state.givenStamp()))) {
+            return Set.of();
+          }
+          return past(id).stream()
+              .filter(event -> after.covers(event.stamp()) && !settling.covers(event.stamp()))
+              .flatMap(
+                  event -> Stream.of(event.oldName(), event.newName()).flatMap(Stream::ofNullable))
+              .map(name -> Standing.of(name, true))
+              .collect(Collectors.toCollection(LinkedHashSet::new));
+        });
+  }
+
+  private static boolean isTop(long id) {
+    return id == EntryId.BASE || id == EntryId.CONFIG || id == EntryId.NONE;
   }
 
   private @Nullable Dn dn(
       long id, LongFunction<Standing> standings, Map<Long, Optional<Dn>> known) {
-    if (id == EntryId.BASE || id == EntryId.NONE) {
-      return id == EntryId.BASE ? directory.base() : null;
+    if (isTop(id)) {
+      return id == EntryId.BASE ? directory.base() : id == EntryId.CONFIG ? CONFIG : null;
     } else if (!known.containsKey(id)) {
       // Two moves can make a cycle, which this cuts.
       known.put(id, Optional.of(RecycleBin.lostAndFound(directory)));

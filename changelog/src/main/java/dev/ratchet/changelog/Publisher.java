@@ -11,12 +11,16 @@ import dev.ratchet.security.policy.Configuration;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +50,12 @@ public final class Publisher {
 
   private static final System.Logger LOG = System.getLogger(ServerLog.EVENTS);
 
-  private static final int MAX_CUT_BYTES = 8 << 20;
+  /** A cut is a value of cn=config, which has the room of any entry. */
+  private static final int MAX_CUT_BYTES = (16 << 20) - (64 << 10);
+
+  /** Records that no cut can hold are spread over several of this size. */
+  private static final int PART_BYTES = 8 << 20;
+
   private static final int CUTS_BETWEEN_WHOLE = 256;
   private static final long WHOLE_MILLIS = Duration.ofHours(1).toMillis();
 
@@ -70,18 +79,22 @@ public final class Publisher {
   private final Cuts cuts;
   private final LongSupplier timelines;
   private final boolean wasRestored;
+  private final Settling settling;
   private volatile long timeline;
   private @Nullable Reached reached;
 
   /**
-   * {@code timelines} gives a number that differs between clusters, and each time one goes back.
+   * @param timelines gives a number that differs between clusters, and each time one goes back
+   * @param rollCalls each is true once every server shows all that this one holds, and this one
+   *     shows all that they wrote before that
    */
   public Publisher(
       Directory directory,
       History history,
       Cuts cuts,
       LongSupplier timelines,
-      boolean wasRestored) {
+      boolean wasRestored,
+      Supplier<CompletableFuture<Boolean>> rollCalls) {
     this.directory = directory;
     this.history = history;
     store = history.store();
@@ -89,6 +102,7 @@ public final class Publisher {
     this.timelines = timelines;
     timeline = timelines.getAsLong();
     this.wasRestored = wasRestored;
+    settling = new Settling(rollCalls);
     configuration = new Configuration(directory);
   }
 
@@ -108,6 +122,7 @@ public final class Publisher {
     Cuts.Latest latest = cuts.latest();
     // Asked after the cut is read, since a server learns of a reopening before the cuts behind it.
     timeline = timelines.getAsLong();
+    settling.beforeCut();
     history.catchUp();
     Cut last = latest == null ? null : Cut.decode(latest.stored());
     if (last == null ? wasRestored : last.timeline() != timeline) {
@@ -173,27 +188,22 @@ public final class Publisher {
   private Result extend(Cuts.Latest latest, Cut last, int count, Leave leave, long nowMillis) {
     Frontier before = frontierOf(latest, last);
     Backlog backlog = Backlog.after(before, store, count);
-    // The log needs its last whole cut, which must not expire while it is being read.
-    boolean isDue = nowMillis - last.wholeMillis() > WHOLE_MILLIS;
-    if (backlog.events().isEmpty() && !isDue && leave != Leave.TO_CONFIRM) {
+    if (backlog.events().isEmpty() && !isDue(last, nowMillis) && leave != Leave.TO_CONFIRM) {
+      settling.afterAll(before);
       return Result.IDLE;
     }
     try {
       Cut.Body step = cut(before, backlog, nowMillis);
-      boolean isWhole = isDue || (last.index() + 1) % CUTS_BETWEEN_WHOLE == 0;
-      return append(
-          latest,
-          new Cut(
-              timeline,
-              last.index() + 1,
-              last.start(),
-              last.last() + 1,
-              last.last() + step.items().size(),
-              isWhole ? nowMillis : last.wholeMillis(),
-              isWhole,
-              last.linksAfter(latest.link(last))),
-          isWhole ? new Cut.Body(before.plus(step.frontier()), step.items()) : step,
-          backlog.isAll());
+      byte[] whole = next(latest, before, step, nowMillis);
+      if (!(whole.length <= MAX_CUT_BYTES
+          ? cuts.append(latest, whole)
+          : appendInParts(latest, before, step, nowMillis))) {
+        return Result.UNSAVED;
+      } else if (!backlog.isAll()) {
+        return Result.MORE;
+      }
+      settling.afterAll(before.plus(step.frontier()));
+      return Result.DONE;
     } catch (Unlistable e) {
       if (count == 1 || !e.isOfSize) {
         throw e;
@@ -202,16 +212,60 @@ public final class Publisher {
     }
   }
 
+  /** Only the last part moves the frontier. If it never comes, the others are told again. */
+  private boolean appendInParts(
+      Cuts.Latest latest, Frontier before, Cut.Body step, long nowMillis) {
+    Cuts.Latest at = latest;
+    for (Iterator<List<Item>> parts = Item.inParts(step.items(), PART_BYTES).iterator();
+        parts.hasNext(); ) {
+      List<Item> items = parts.next();
+      Cut.Body part = new Cut.Body(parts.hasNext() ? Frontier.EMPTY : step.frontier(), items);
+      byte[] stored = next(at, before, part, nowMillis);
+      if (!(cuts.append(at, fitting(stored))
+          && cuts.latest() instanceof Cuts.Latest own
+          && Arrays.equals(own.stored(), stored))) {
+        return false;
+      }
+      at = own;
+    }
+    return true;
+  }
+
+  /** The log needs its last whole cut, which must not expire while it is being read. */
+  private static boolean isDue(Cut last, long nowMillis) {
+    return nowMillis - last.wholeMillis() > WHOLE_MILLIS;
+  }
+
+  private byte[] next(Cuts.Latest latest, Frontier before, Cut.Body step, long nowMillis) {
+    Cut last = Cut.decode(latest.stored());
+    boolean isWhole = isDue(last, nowMillis) || (last.index() + 1) % CUTS_BETWEEN_WHOLE == 0;
+    return new Cut(
+            timeline,
+            last.index() + 1,
+            last.start(),
+            last.last() + 1,
+            last.last() + step.items().size(),
+            isWhole ? nowMillis : last.wholeMillis(),
+            isWhole,
+            last.linksAfter(latest.link(last)))
+        .encode(isWhole ? new Cut.Body(before.plus(step.frontier()), step.items()) : step);
+  }
+
   private Cut.Body cut(Frontier before, Backlog backlog, long nowMillis) {
-    return new Cutter(configuration, history, before, backlog, nowMillis).make();
+    return new Cutter(configuration, history, before, backlog, settling, nowMillis).make();
   }
 
   private Result append(Cuts.@Nullable Latest latest, Cut cut, Cut.Body body, boolean isAll) {
-    byte[] stored = cut.encode(body);
+    return !cuts.append(latest, fitting(cut.encode(body)))
+        ? Result.UNSAVED
+        : isAll ? Result.DONE : Result.MORE;
+  }
+
+  private static byte[] fitting(byte[] stored) {
     if (stored.length > MAX_CUT_BYTES) {
-      throw new Unlistable("one change has had too many outcomes", true);
+      throw new Unlistable("one value is too large for it");
     }
-    return !cuts.append(latest, stored) ? Result.UNSAVED : isAll ? Result.DONE : Result.MORE;
+    return stored;
   }
 
   private Frontier frontierOf(Cuts.Latest latest, Cut last) {

@@ -7,6 +7,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.dynamic.DynamicGroup;
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.BoundUrls;
+import dev.ratchet.directory.entry.DerivedAttributes;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
@@ -44,18 +45,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Casts doubt on the values that name an entry which has come, moved or gone. */
 final class Referrers {
+  /** With so many names to take out for one member, the group is listed whole. */
+  private static final int MOST_NAMES = 1000;
+
   private final Directory directory;
   private final CachedStore store;
   private final Places places;
   private final Beliefs beliefs;
-  private final Frontier before;
+  private final Settling settling;
+  private final RightsChanges rights;
   private final List<Index> indexes;
 
-  Referrers(Directory directory, Places places, Beliefs beliefs, Frontier before) {
+  Referrers(
+      Directory directory,
+      Places places,
+      Beliefs beliefs,
+      Settling settling,
+      RightsChanges rights) {
     this.directory = directory;
     this.places = places;
     this.beliefs = beliefs;
-    this.before = before;
+    this.settling = settling;
+    this.rights = rights;
     store = directory.published().store();
     indexes =
         directory.published().catalog().ofNames().stream()
@@ -144,10 +155,40 @@ final class Referrers {
 
   private void ofLinks(long id) {
     for (MemberLink link : places.state(id).links()) {
-      if (link.kind().namesEntries() && (link.present() || !before.covers(link.stamp()))) {
-        Belief members = beliefs.of(link.group(), link.kind().attribute());
-        Stream.concat(Stream.ofNullable(places.initialDn(id)), Stream.ofNullable(places.dn(id)))
-            .forEach(dn -> members.doubt(Values.of(dn, id)));
+      if (link.kind().namesEntries() && (link.present() || !settling.covers(link.stamp()))) {
+        doubtMember(beliefs.of(link.group(), link.kind().attribute()), id);
+      }
+    }
+  }
+
+  /** The copy may have it under any of its names. */
+  void doubtMember(Belief members, long id) {
+    List<Dn> names = places.possibleDns(id, MOST_NAMES);
+    if (names.size() == MOST_NAMES
+        || (names.stream()
+                .anyMatch(dn ->
+                    !Objects.equals(dn, places.dnInValues(id))
+                        && !Objects.equals(dn, places.initialDn(id)))
+            && rights.mayMisjudgeNamesOf(id))) {
+      members.doubt();
+    } else {
+      names.forEach(dn -> members.doubt(Values.of(dn, id)));
+    }
+  }
+
+  /** A consumer's full read may have had the edit's values under other names than the log's. */
+  void doubtOtherNames(Belief belief, Attr attr, LogEdit edit) {
+    boolean isLinked = DerivedAttributes.memberKind(attr) != null;
+    for (LogEdit.Value value :
+        edit.verb() == LogEdit.Verb.REPLACE ? List.<LogEdit.Value>of() : edit.values()) {
+      boolean names = value.entry() != EntryId.NONE;
+      if (isLinked && names && !Values.hasUid(attr.type(), value.bytes())) {
+        doubtMember(belief, value.entry());
+      } else if (names && places.possibleDns(value.entry(), 2).size() > 1) {
+        belief.doubt();
+      } else if (!isLinked && edit.verb() == LogEdit.Verb.DELETE) {
+        // No index will lead here from a rename that is numbered later.
+        belief.doubt();
       }
     }
   }

@@ -19,6 +19,7 @@ import dev.ratchet.security.policy.Rule;
 import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.MemberKind;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -118,6 +119,27 @@ final class RightsChanges {
                 .noneMatch(id -> places.changed().contains(id) || places.movesLater(id))
             && configuration.readRules().scopesDigest() == rules.scopesDigest();
     return areSettled ? rules.scopesDigest() : LogRecord.UNSETTLED;
+  }
+
+  /**
+   * Whether the rules might show one of its {@link Places#possibleDns} with a part that was hidden,
+   * since an entry above it has moved, or has renamed a scope.
+   */
+  boolean mayMisjudgeNamesOf(long id) {
+    Set<Long> scopes = namingScopes();
+    Set<Long> seen = new HashSet<>();
+    ArrayDeque<Standing> below =
+        new ArrayDeque<>(scopes.isEmpty() ? List.of() : places.possible(id));
+    while (below.poll() instanceof Standing child) {
+      List<Standing> all = seen.add(child.parent()) ? places.possible(child.parent()) : List.of();
+      if (scopes.contains(child.parent())
+          ? all.size() > 1
+          : all.stream().map(Standing::parent).distinct().count() > 1) {
+        return true;
+      }
+      below.addAll(all);
+    }
+    return false;
   }
 
   /** The scopes' entries, live or deleted, and those above them. */

@@ -36,7 +36,7 @@ record Values(Directory directory, Places places, EventText text) {
 
   LogEdit.Value ofStored(AttributeType type, byte[] stored) {
     long id = text.entryIn(type, stored);
-    return id != EntryId.NONE && !hasUid(type, stored) && places.dn(id) instanceof Dn dn
+    return id != EntryId.NONE && !hasUid(type, stored) && places.dnInValues(id) instanceof Dn dn
         ? of(dn, id)
         : new LogEdit.Value(text.shown(type, stored), id);
   }
@@ -53,7 +53,7 @@ record Values(Directory directory, Places places, EventText text) {
   List<LogEdit.Value> of(Entry entry, Attr attr) {
     if (attr.view() != null && !Views.shownBy(entry).contains(attr)) {
       return List.of();
-    } else if (attr.view() == View.OWN_NAME && places.dn(entry.id()) instanceof Dn dn) {
+    } else if (attr.view() == View.OWN_NAME && places.dnInValues(entry.id()) instanceof Dn dn) {
       return List.of(of(dn, entry.id()));
     }
     List<byte[]> held =
@@ -105,7 +105,7 @@ record Values(Directory directory, Places places, EventText text) {
       return LogEdit.Value.plain(shown);
     }
     return !hasUid(type, shown)
-            && places.dn(entry.id()) instanceof Dn dn
+            && places.dnInValues(entry.id()) instanceof Dn dn
             && !dn.toString().equals(entry.dn().toString())
         ? of(dn, entry.id())
         : new LogEdit.Value(shown, entry.id());

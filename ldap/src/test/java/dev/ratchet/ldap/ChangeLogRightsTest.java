@@ -102,6 +102,9 @@ class ChangeLogRightsTest {
         entriesFor(stranger).forEach(entry -> wordsIn(entry).forEach(seen::add));
         if (random.nextInt(10) == 0) {
           for (Entry record : records(stranger, "(changeNumber=*)")) {
+            if (record.getDN().equals(record.getAttributeValue("targetDN"))) {
+              record.removeAttribute("targetEntryUUID");
+            }
             record.removeAttribute("entryUUID");
             assertThat(wordsIn(record).filter(word -> !seen.contains(word)))
                 .as("%s in%s", record, hospital.story)
@@ -166,9 +169,6 @@ class ChangeLogRightsTest {
   /** Each record has the name that the copy knows, so a consumer can go by DN too. */
   private void take(Entry record) throws LDAPException {
     String uuid = record.getAttributeValue("targetEntryUUID");
-    if (uuid == null || "".equals(record.getAttributeValue("changes"))) {
-      return;
-    }
     ChangeLogEntry change = new ChangeLogEntry(record);
     hospital.tell("  read", String.join("|", change.toLDIFChangeRecord().toLDIF()));
     Entry entry = copy.get(uuid);

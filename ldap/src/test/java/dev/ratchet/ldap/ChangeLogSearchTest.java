@@ -19,6 +19,7 @@ import com.unboundid.ldap.sdk.SearchResult;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.controls.SimplePagedResultsControl;
 import dev.ratchet.changelog.Cuts;
+import dev.ratchet.changelog.Slice;
 import dev.ratchet.history.Query;
 import dev.ratchet.state.change.EntryId;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -43,6 +45,7 @@ class ChangeLogSearchTest {
   private static final String CLOSED = "ou=closed," + BASE;
   private static final String ANN = "uid=ann," + PEOPLE;
   private static final String ADMINISTRATORS = "cn=administrators,cn=config";
+  private static final String WARD = "( 1.2.3.4 NAME 'ward' SUP name )";
   private static final int READER = 1;
 
   @TempDir Path home;
@@ -151,7 +154,7 @@ class ChangeLogSearchTest {
   }
 
   @Test
-  void aRestoreOrANewDefinitionStopsEveryConsumer() throws Exception {
+  void aRestoreOrAChangedDefinitionStopsEveryConsumer() throws Exception {
     replace(user(2), "sn", "y");
     long last = lastNumber();
     logged.timeline = 2;
@@ -159,11 +162,49 @@ class ChangeLogSearchTest {
     assertThat(lastNumber()).isGreaterThan(last + 100_000_000);
 
     last = lastNumber();
+    admin.modify("cn=schema", new Modification(ModificationType.ADD, "attributeTypes", WARD));
+    admin.add("dn: " + ANN, "objectClass: account", "objectClass: extensibleObject", "ward: icu");
+    assertThat(told(admin, last + 1)).singleElement().asString().contains("ward: icu");
     admin.modify(
         "cn=schema",
+        new Modification(ModificationType.DELETE, "attributeTypes", WARD),
         new Modification(
-            ModificationType.ADD, "attributeTypes", "( 1.2.3.4 NAME 'ward' SUP name )"));
-    assertStops(last + 1);
+            ModificationType.ADD,
+            "attributeTypes",
+            WARD.replace("'ward'", "( 'station' 'ward' )")));
+    assertStops(last + 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(2.16.840.1.113730.3.1.5>=NEXT)",
+        "(changeNumber~=NEXT)",
+        "(changeNumber:=NEXT)",
+        "(!(changeNumber:integerOrderingMatch:=NEXT))",
+        "(!(|(changeNumber<=LAST)(changeType=modrdn)))",
+        "(&(changeNumber>=LAST)(!(changeNumber=LAST)))",
+        "(|(changeNumber>=NEXT)(unknown=x)(!(objectClass=*)))"
+      })
+  void everyWayToGoOnStopsAtALostNumberAndNoOther(String form) throws Exception {
+    LongFunction<String> above =
+        last -> form.replace("LAST", "" + last).replace("NEXT", "" + (last + 1));
+    long lost = lastNumber();
+    logged.timeline = 2;
+    long last = lastNumber();
+    replace(user(2), "sn", "y");
+    assertThatThrownBy(() -> search(admin, above.apply(lost)))
+        .hasFieldOrPropertyWithValue("resultCode", ResultCode.E_SYNC_REFRESH_REQUIRED);
+    assertThat(numbers(search(admin, above.apply(last)))).containsExactly(last + 1);
+  }
+
+  @Test
+  void aStuckLogGivesWhatItHasAndThenSaysBusy() throws Exception {
+    replace(user(2), "sn", "y");
+    logged.status = Slice.Status.STUCK;
+    assertThat(told(admin, 1)).hasSize(1);
+    assertThatThrownBy(() -> told(admin, 2))
+        .hasFieldOrPropertyWithValue("resultCode", ResultCode.BUSY);
   }
 
   @Test
@@ -239,6 +280,19 @@ class ChangeLogSearchTest {
   }
 
   @Test
+  void aFormerNameOfAScopeShowsNoHiddenMember() throws Exception {
+    admin.add("dn: " + CLOSED, "objectClass: organizationalUnit");
+    admin.add("dn: cn=closed,cn=config", "objectClass: ratchetReadRule", "ratchetScope: " + CLOSED);
+    add("uid=star," + CLOSED);
+    admin.modifyDN(CLOSED, "ou=shut", true);
+    var _ = lastNumber();
+    join(EVERYONE, "uid=star,ou=shut," + BASE);
+    try (LDAPConnection reader = logged.clinic.as(READER)) {
+      assertThat(wholeLog(reader)).contains(EVERYONE).doesNotContain("star");
+    }
+  }
+
+  @Test
   void aMoveOutOfSightStopsAReaderAndNamesNoStandIn() throws Exception {
     admin.add("dn: " + CLOSED, "objectClass: organizationalUnit");
     admin.add("dn: cn=closed,cn=config", "objectClass: ratchetReadRule", "ratchetScope: " + CLOSED);
@@ -297,7 +351,7 @@ class ChangeLogSearchTest {
       long from = lastNumber() + 1;
       join(fleet, user(4));
       join(tools, user(READER));
-      assertThat(told(reader, from)).hasSize(3).filteredOn(text -> !text.isEmpty()).hasSize(2);
+      assertThat(told(reader, from)).hasSize(3).filteredOn(text -> !text.contains(LOG)).hasSize(2);
 
       assertOnlyStops(reader, 2, () -> join(fleet, tools));
       assertOnlyStops(reader, 2, () -> join(fleet, user(READER)));

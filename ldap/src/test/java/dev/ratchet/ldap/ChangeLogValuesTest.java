@@ -5,18 +5,26 @@ import static dev.ratchet.ldap.Clinic.PEOPLE;
 import static dev.ratchet.ldap.Clinic.user;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.unboundid.ldap.sdk.ChangeType;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
+import dev.ratchet.schema.Dn;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.ServerWrite;
+import dev.ratchet.write.request.WriteOptions;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A record says what a search would say, which is not always what is stored. */
@@ -130,6 +138,74 @@ class ChangeLogValuesTest {
     replace(user(2), "userPassword", "hush4711");
     replace(user(2), "sambaNTPassword", "0123456789ABCDEF0123456789ABCDEF");
     assertThat(consumer.assertFollows()).allMatch(record -> record.toLDIFChangeRecord() != null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"member", "seeAlso"})
+  void aNameThatOnlyTheFullReadSawIsTakenOut(String attribute) throws Exception {
+    admin.add("dn: " + ANN, "objectClass: person", "sn: x");
+    admin.add(
+        "dn: cn=day," + BASE,
+        "objectClass: groupOfNames",
+        "member: " + user(2),
+        attribute + ": " + ANN);
+    consumer.assertFollows();
+    admin.modifyDN(ANN, "cn=Bea", true);
+    admin.modifyDN(WARD, "ou=icu", true);
+    consumer.readAll();
+    admin.modifyDN("cn=Bea,ou=icu," + BASE, "cn=Cy", true);
+    admin.modify(
+        "cn=day," + BASE,
+        new Modification(ModificationType.DELETE, attribute, "cn=Cy,ou=icu," + BASE));
+    consumer.assertFollows();
+  }
+
+  @Test
+  void aSettledRenameCostsNoFurtherRecord() throws Exception {
+    admin.modifyDN(user(2), "uid=two", true);
+    consumer.assertFollows();
+    consumer.assertFollows();
+    admin.add("dn: cn=day," + BASE, "objectClass: groupOfNames", "member: " + user(3));
+    consumer.assertFollows();
+    admin.modify(
+        "cn=day," + BASE, new Modification(ModificationType.ADD, "member", "uid=two," + PEOPLE));
+    assertThat(consumer.assertFollows()).hasSize(1);
+  }
+
+  @Test
+  void aValueFollowsAnEntryOfTheConfiguration() throws Exception {
+    String rule = "cn=sync,cn=config";
+    admin.add("dn: " + rule, "objectClass: ratchetAccessRule", "ratchetRole: reader");
+    admin.add(
+        "dn: cn=day," + BASE,
+        "objectClass: groupOfNames",
+        "member: " + user(2),
+        "member: " + rule,
+        "seeAlso: " + rule);
+    consumer.assertFollows();
+    admin.modifyDN(rule, "cn=pull", true);
+    consumer.assertFollows();
+    admin.delete("cn=pull,cn=config");
+    consumer.assertFollows();
+  }
+
+  /** The last leaves 32 KiB of the entry's room. */
+  @ParameterizedTest
+  @CsvSource({"1, 9216", "4, 4088"})
+  void aLargeUndeleteStopsNobody(int photos, int kibibytes) throws Exception {
+    admin.add("dn: " + ANN, "objectClass: inetOrgPerson", "sn: x");
+    Random random = new Random(1);
+    byte[][] values = new byte[photos][kibibytes << 10];
+    Stream.of(values).forEach(random::nextBytes);
+    admin.modify(ANN, new Modification(ModificationType.REPLACE, "jpegPhoto", values));
+    long id = logged.clinic.directory.get(Dn.of(ANN)).id();
+    admin.delete(ANN);
+    consumer = new LogConsumer(admin);
+    var undelete =
+        new ServerWrite.Command(new ParsedWrite.Undelete(Dn.of(ANN), id), WriteOptions.NONE);
+    var security = logged.clinic.security;
+    assertThat(security.route().submit(security.operator(), undelete).join().saved()).isTrue();
+    assertThat(consumer.assertFollows().getFirst().getChangeType()).isEqualTo(ChangeType.ADD);
   }
 
   private void replace(String dn, String attribute, String... values) throws LDAPException {

@@ -66,10 +66,8 @@ final class LogConsumer {
             .search("cn=changelog", SearchScope.ONE, "(changeNumber>=" + (number + 1) + ")")
             .getSearchEntries()) {
       number++;
-      if (found.hasAttribute("changeType")) {
-        records.add(new ChangeLogEntry(found));
-        take(records.getLast());
-      }
+      records.add(new ChangeLogEntry(found));
+      take(records.getLast());
     }
     Set<String> copied = lines(copy);
     Set<String> shown = lines(search());

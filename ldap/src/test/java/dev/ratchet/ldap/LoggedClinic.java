@@ -26,6 +26,7 @@ final class LoggedClinic implements History, LogSource, AutoCloseable {
   final Cuts cuts;
   final Publisher publisher;
   volatile long timeline = 1;
+  volatile Slice.Status status = Slice.Status.FRESH;
   volatile int eventsACut = 1000;
 
   private final List<Change> journal = new CopyOnWriteArrayList<>();
@@ -43,7 +44,14 @@ final class LoggedClinic implements History, LogSource, AutoCloseable {
             store,
             write -> clinic.security.route().submit(clinic.security.operator(), write));
     reader = new LogReader(cuts, store);
-    publisher = new Publisher(clinic.directory, this, cuts, () -> timeline, false);
+    publisher =
+        new Publisher(
+            clinic.directory,
+            this,
+            cuts,
+            () -> timeline,
+            false,
+            () -> CompletableFuture.completedFuture(true));
     clinic.server.dropClients();
     clinic.server.open(clinic.directory, clinic.security, clinic.replica, null, this);
   }
@@ -57,7 +65,7 @@ final class LoggedClinic implements History, LogSource, AutoCloseable {
     } while (result == Publisher.Result.MORE);
     catchUp();
     return CompletableFuture.completedFuture(
-        reader.read(publisher.current(), from, to, count, Slice.Status.FRESH));
+        reader.read(publisher.current(), from, to, count, status));
   }
 
   @Override

@@ -103,6 +103,22 @@ class ChangeLogTest {
     eventually(() -> assertThatThrownBy(this::sync).hasMessageContaining("read all entries again"));
   }
 
+  @Test
+  void aLogThatHasBegunIsNumberedBeforeAPurge() throws Exception {
+    cluster = Cluster.up("--servers", 2, "--set", "tombstone-lifetime=20s");
+    assertThat(log("s0")).isEmpty();
+    // A keeper that has just started follows no reader.
+    cluster.lab().kill(List.of("s0", "s1"));
+    cluster.lab("up").ok();
+    write("s0", add("ann") + edit("ann", "delete"));
+    eventually(() -> {
+      try (LDAPConnection client = cluster.connect("s0")) {
+        assertThat(client.getEntry("", "+").getAttributeValueAsLong("lastChangeNumber"))
+            .isGreaterThan(1);
+      }
+    });
+  }
+
   private static String add(String uid) {
     return "dn: uid=%s,%s\nobjectClass: inetOrgPerson\ncn: x\nsn: x\n\n".formatted(uid, BASE);
   }

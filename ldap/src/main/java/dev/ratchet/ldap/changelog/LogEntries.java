@@ -70,17 +70,30 @@ final class LogEntries {
     return new BuiltInEntry(BuiltInEntries.CHANGE_LOG, attributes);
   }
 
-  /** A hidden change keeps its number, since connectors take a row of missing ones for the end. */
-  Shown show(long number, LogRecord given) {
+  /** With only what every record has. */
+  static BuiltInEntry numbered(long number, Schema schema) {
     Map<Attr, List<byte[]>> attributes = new LinkedHashMap<>();
-    put(attributes, "objectClass", "top", "changeLogEntry");
-    put(attributes, NUMBER, Long.toString(number));
+    attributes.put(schema.attr("objectClass"), bytes("top", "changeLogEntry"));
+    attributes.put(schema.attr(NUMBER), bytes(Long.toString(number)));
+    return new BuiltInEntry(
+        BuiltInEntries.CHANGE_LOG.child(Rdn.of(NUMBER + "=" + number)), attributes);
+  }
+
+  /**
+   * A hidden change keeps its number, since connectors take a row of missing ones for the end. It
+   * reads as a modify of itself, since their parsers need a type and a target.
+   */
+  Shown show(long number, LogRecord given) {
+    BuiltInEntry entry = numbered(number, schema);
+    Map<Attr, List<byte[]>> attributes = entry.attributes();
     // Some connectors refuse any entry that has none.
-    put(attributes, "entryUUID", new UUID(UUID_HIGH, number | Long.MIN_VALUE).toString());
-    BuiltInEntry entry =
-        new BuiltInEntry(
-            BuiltInEntries.CHANGE_LOG.child(Rdn.of(NUMBER + "=" + number)), attributes);
+    String uuid = new UUID(UUID_HIGH, number | Long.MIN_VALUE).toString();
+    put(attributes, "entryUUID", uuid);
     if (!(sight.of(given) instanceof LogRecord record)) {
+      put(attributes, "targetDN", entry.dn().toString());
+      put(attributes, "targetEntryUUID", uuid);
+      put(attributes, "changeType", "modify");
+      attributes.put(schema.attr("changes"), List.of(NO_EDIT));
       return new Shown(entry, null, List.of());
     }
     String target = record.kind().edits() ? record.name() : asJndiSpells(record.name());
@@ -148,6 +161,10 @@ final class LogEntries {
   }
 
   private void put(Map<Attr, List<byte[]>> attributes, String name, String... values) {
-    attributes.put(schema.attr(name), Stream.of(values).map(it -> it.getBytes(UTF_8)).toList());
+    attributes.put(schema.attr(name), bytes(values));
+  }
+
+  private static List<byte[]> bytes(String... values) {
+    return Stream.of(values).map(it -> it.getBytes(UTF_8)).toList();
   }
 }

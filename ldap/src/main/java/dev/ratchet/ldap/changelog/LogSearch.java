@@ -132,7 +132,9 @@ public final class LogSearch {
     }
     boolean includesBase = query.scope() == Scope.BASE || query.scope() == Scope.SUBTREE;
     NumberRange range =
-        isOfRoot ? NumberRange.ALL : isOfOne ? rangeOf(base) : NumberRange.of(given);
+        isOfRoot
+            ? NumberRange.ALL
+            : isOfOne ? rangeOf(base) : NumberRange.of(given, filter, schema);
     goesOnFromNumber = range.from() != LogSource.OLDEST;
     next = range.from();
     last = range.to();
@@ -274,7 +276,9 @@ public final class LogSearch {
   }
 
   private void take(Slice slice) throws LDAPException {
-    switch (slice.status()) {
+    // A stuck log has changes that it cannot give, so its end is not theirs.
+    boolean isStuck = slice.status() == Slice.Status.STUCK && slice.records().isEmpty();
+    switch (isStuck ? Slice.Status.LACKING : slice.status()) {
       case OUT_OF_RANGE -> throw cannotGoOn("the change log cannot go on from " + slice.from());
       case LACKING, UNSURE ->
           throw new LDAPException(

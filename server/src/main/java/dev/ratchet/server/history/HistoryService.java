@@ -251,6 +251,7 @@ public final class HistoryService implements AutoCloseable {
         return;
       }
       own.compareHeads();
+      log.numberBeforePurges();
       BooleanSupplier rested = pace();
       long nextReview = System.nanoTime() + FRUITLESS_PAUSE_NANOS;
       if (System.nanoTime() - fillAtNanos >= 0

@@ -43,6 +43,9 @@ final class LogKeeper {
 
   private static final long FOLLOWING_MILLIS = 1000;
 
+  /** A roll call meets every server, so one follows another no sooner than this. */
+  private static final long ROLL_PAUSE_SECONDS = 10;
+
   private enum Outcome {
     CAUGHT_UP,
     WRITTEN,
@@ -87,8 +90,20 @@ final class LogKeeper {
         !run.ask(replica -> Timeline.of(replica.ledger())).equals(new Timeline(0, 0));
     publisher =
         new Publisher(
-            run.directory(), keeper, cuts, () -> run.ask(LogKeeper::timelineOf), wasRestored);
+            run.directory(),
+            keeper,
+            cuts,
+            () -> run.ask(LogKeeper::timelineOf),
+            wasRestored,
+            this::callRoll);
     reader = new LogReader(cuts, keeper.store);
+  }
+
+  private CompletableFuture<Boolean> callRoll() {
+    CompletableFuture<Boolean> answered = new CompletableFuture<>();
+    run.handle().callRoll(false, answered::complete);
+    return answered.thenApplyAsync(
+        all -> all, CompletableFuture.delayedExecutor(ROLL_PAUSE_SECONDS, TimeUnit.SECONDS));
   }
 
   private static long timelineOf(Replica replica) {

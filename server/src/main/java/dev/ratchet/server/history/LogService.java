@@ -2,11 +2,13 @@ package dev.ratchet.server.history;
 
 import dev.ratchet.changelog.LogSource;
 import dev.ratchet.changelog.Slice;
+import dev.ratchet.changelog.StoredCuts;
 import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.SessionToken;
 import dev.ratchet.peer.Topic;
 import dev.ratchet.replication.record.ServerEntry;
+import dev.ratchet.server.config.Setting;
 import dev.ratchet.store.StoreClosedException;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +29,8 @@ final class LogService implements LogSource, AutoCloseable {
   /** The first round has every keeper catch up, and the second lets each fetch from the others. */
   private static final int ROUNDS = 3;
 
+  private static final int READS_A_LIFETIME = 8;
+
   private record Request(long from, long to, int count, boolean mayGiveUp) {}
 
   private record Listed(List<ServerEntry> keepers, long atNanos) {}
@@ -39,6 +43,7 @@ final class LogService implements LogSource, AutoCloseable {
           Thread.ofPlatform().name("change-log").daemon().factory());
   private @Nullable LogKeeper own;
   private volatile @Nullable Listed listed;
+  private long numberAtNanos = System.nanoTime();
 
   LogService(HistoryService.Ports run, HistoryService history, Executor calls) {
     this.run = run;
@@ -54,6 +59,20 @@ final class LogService implements LogSource, AutoCloseable {
   @Override
   public CompletableFuture<Slice> read(long from, long to, int count) {
     return CompletableFuture.supplyAsync(() -> askAll(from, to, count), calls);
+  }
+
+  /**
+   * A record needs its entry's tombstone. So if that goes before the history does, a log that has
+   * begun is read often enough. For one thread.
+   */
+  void numberBeforePurges() {
+    Duration lifetime = run.config().duration(Setting.TOMBSTONE_LIFETIME);
+    if (lifetime.compareTo(run.config().duration(Setting.HISTORY_RETENTION)) < 0
+        && System.nanoTime() - numberAtNanos >= 0
+        && StoredCuts.latestIn(run.directory()) != null) {
+      numberAtNanos = System.nanoTime() + lifetime.dividedBy(READS_A_LIFETIME).toNanos();
+      var _ = read(OLDEST, Long.MAX_VALUE, 0);
+    }
   }
 
   private Slice askAll(long from, long to, int count) {

@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,11 +37,12 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One consumer of the change log, which goes to any server that shows the latest cut. That server
+ * Consumers of the change log, which go to any server that shows the latest cut. That server
  * numbers some of its changes first. A list stands in for the owner.
  */
 public final class ChangeLogs implements Route, Cuts {
   private static final RunId OWNER = new RunId(1, 1);
+  private static final int MOST_LATE = 6;
   private static final String[] ATTRIBUTES = {"*", "+"};
 
   /** A record has no values of an attribute that has lost its definition. */
@@ -53,6 +55,14 @@ public final class ChangeLogs implements Route, Cuts {
   /** What the server had that made the latest cut. */
   private Set<Stamp> needed = Set.of();
 
+  /** What a server must have to give each as its last number. */
+  private final Map<Long, Set<Stamp>> numbers = new LinkedHashMap<>();
+
+  /** Consumers whose full read is later than their number, and what their servers had then. */
+  private final List<LogCopy> late = new ArrayList<>();
+
+  private final Map<LogCopy, Set<Stamp>> readAt = new HashMap<>();
+
   private LogCopy copy;
   private boolean isRedefined;
 
@@ -62,6 +72,30 @@ public final class ChangeLogs implements Route, Cuts {
 
   @Override
   public void check(Sight sight, Dice dice) throws IOException, LDAPException {
+    publishAndFollow(sight, dice);
+    if (!sight.model().hasHoard() && !sight.model().hasCrowd() && dice.oneIn(2)) {
+      beginLate(sight, dice);
+    }
+  }
+
+  /** The manual's first two steps, at a server that may be cut off, and with any time between. */
+  private void beginLate(Sight sight, Dice dice) throws LDAPException {
+    Set<Stamp> stamps = sight.server().stamps();
+    List<Long> shown =
+        numbers.entrySet().stream()
+            .filter(it -> stamps.containsAll(it.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!shown.isEmpty() && late.size() < MOST_LATE) {
+      long number = shown.get(Math.max(0, shown.size() - 1 - dice.below(2)));
+      late.add(
+          new LogCopy(number, sight.client().search(Tree.BASE_DN, Client.ANY, ATTRIBUTES), false));
+      readAt.put(late.getLast(), stamps);
+      late.getLast().story.append("\n  began at " + sight.name() + " with " + number);
+    }
+  }
+
+  private void publishAndFollow(Sight sight, Dice dice) throws IOException, LDAPException {
     Server server = sight.server();
     if (sight.model().hasHoard()
         || !server.stamps().containsAll(needed)
@@ -71,7 +105,13 @@ public final class ChangeLogs implements Route, Cuts {
     needed = server.stamps();
     HistoryStore store = histories.of(sight);
     Publisher publisher =
-        new Publisher(server.directory(), new Rescues.Kept(store, server), this, () -> 1, false);
+        new Publisher(
+            server.directory(),
+            new Rescues.Kept(store, server),
+            this,
+            () -> 1,
+            false,
+            CompletableFuture::new);
     int count = dice.oneIn(2) && !sight.model().hasCrowd() ? 1 + dice.below(4) : 5000;
     Publisher.Result result;
     do {
@@ -85,7 +125,17 @@ public final class ChangeLogs implements Route, Cuts {
     isRedefined |= sight.deeds().stream().anyMatch(deed -> deed.step().verb().equals("define"));
     follow(sight);
     if (result != Publisher.Result.MORE) {
-      compare(sight);
+      compare(sight, copy);
+    }
+    numbers.put(Cut.decode(latest().stored()).last(), needed);
+    for (LogCopy each : List.copyOf(late)) {
+      // The records cannot correct what this server has yet to get.
+      if (result != Publisher.Result.MORE && needed.containsAll(readAt.get(each))) {
+        late.remove(each);
+        if (goesOn(sight, each)) {
+          compare(sight, each);
+        }
+      }
     }
   }
 
@@ -94,28 +144,32 @@ public final class ChangeLogs implements Route, Cuts {
         .allMatch(other -> sight.model().deeds(other).size() <= sight.deeds().size());
   }
 
-  private void follow(Sight sight) throws LDAPException {
-    long from = copy == null ? 0 : copy.number + 1;
+  /** False if the consumer must begin again. */
+  private boolean goesOn(Sight sight, LogCopy consumer) throws LDAPException {
+    String above = "(changeNumber>=" + (consumer.number + 1) + ")";
     LDAPResult result =
-        sight
-            .client()
-            .send(
-                new SearchRequest("cn=changelog", SearchScope.ONE, "(changeNumber>=" + from + ")"));
-    if (copy == null
-        || (isRedefined && result.getResultCode().equals(ResultCode.E_SYNC_REFRESH_REQUIRED))) {
+        sight.client().send(new SearchRequest("cn=changelog", SearchScope.ONE, above));
+    if (isRedefined && result.getResultCode().equals(ResultCode.E_SYNC_REFRESH_REQUIRED)) {
+      return false;
+    } else if (!result.getResultCode().equals(ResultCode.SUCCESS)) {
+      throw new Mismatch("change log", result.toString());
+    }
+    for (Entry record : ((SearchResult) result).getSearchEntries()) {
+      consumer.take(record, sight.server().directory().schema());
+    }
+    return true;
+  }
+
+  private void follow(Sight sight) throws LDAPException {
+    if (copy == null || !goesOn(sight, copy)) {
       long last =
           sight
               .client()
               .connection
               .getEntry("", "lastChangeNumber")
               .getAttributeValueAsLong("lastChangeNumber");
-      copy = new LogCopy(last, sight.client().search(Tree.BASE_DN, Client.ANY, ATTRIBUTES));
+      copy = new LogCopy(last, sight.client().search(Tree.BASE_DN, Client.ANY, ATTRIBUTES), true);
       return;
-    } else if (!result.getResultCode().equals(ResultCode.SUCCESS)) {
-      throw new Mismatch("change log", result.toString());
-    }
-    for (Entry record : ((SearchResult) result).getSearchEntries()) {
-      copy.take(record, sight.server().directory().schema());
     }
     if (!sight.model().hasCrowd()) {
       for (Entry record :
@@ -130,7 +184,7 @@ public final class ChangeLogs implements Route, Cuts {
     }
   }
 
-  private void compare(Sight sight) throws LDAPException {
+  private static void compare(Sight sight, LogCopy copy) throws LDAPException {
     List<Entry> all = new ArrayList<>(sight.client().search(Tree.BASE_DN, Client.ANY, ATTRIBUTES));
     List<Entry> copied = copy.entries.values().stream().map(Entry::duplicate).toList();
     try {

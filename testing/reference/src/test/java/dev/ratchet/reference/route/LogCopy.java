@@ -34,7 +34,11 @@ final class LogCopy {
   final StringBuilder story = new StringBuilder();
   long number;
 
-  LogCopy(long number, List<? extends Entry> all) {
+  /** If not, the entries are later than the number, and a record need not fit them. */
+  private final boolean isInStep;
+
+  LogCopy(long number, List<? extends Entry> all, boolean isInStep) {
+    this.isInStep = isInStep;
     this.number = number;
     all.forEach(entry -> entries.put(entry.getAttributeValue("entryUUID"), entry.duplicate()));
   }
@@ -49,12 +53,13 @@ final class LogCopy {
         .flatMap(name -> Stream.ofNullable(record.getAttributeValue(name)))
         .forEach(value -> story.append(' ').append(value.replace('\n', ' ')));
     String uuid = record.getAttributeValue("targetEntryUUID");
-    if (uuid == null) {
-      return;
-    }
     ChangeLogEntry change = new ChangeLogEntry(record);
     Entry entry = entries.get(uuid);
-    if (entry != null
+    if (change.getTargetDN().equals(record.getDN())
+        || (entry == null && !isInStep && change.getChangeType() != ChangeType.ADD)) {
+      return;
+    } else if (entry != null
+        && isInStep
         && change.getChangeType() != ChangeType.ADD
         && !spelt(entry.getDN(), change).equals(change.getTargetDN())) {
       throw new Mismatch("change log", "has another name for " + entry.getDN() + ":" + story);
