@@ -1,5 +1,7 @@
 package dev.ratchet.simulator;
 
+import static dev.ratchet.simulator.Story.Setting.FEW_LAYERS;
+import static dev.ratchet.simulator.Story.Setting.SHORT_RETENTION;
 import static dev.ratchet.simulator.Story.Setting.SMALL_POOLS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -169,6 +171,30 @@ class GoingBackTest {
     story.server("C").start();
 
     story.until(() -> story.shows("A", write) && story.shows("C", write));
+  }
+
+  /** A known issue. */
+  @Test
+  void butNotOnceBothHistoriesHaveDroppedTheirLayers() {
+    begin(Story.of(2, SHORT_RETENTION, FEW_LAYERS));
+    story.until(story.cluster.launch("site0", new DiskImage())::serving);
+    writeUntilTrimmed("C");
+    story.server("C").crash();
+    story.cluster.envelope.acceptLoss();
+    goBack(Way.REOPEN);
+    writeUntilTrimmed("A");
+
+    story.server("C").start();
+
+    assertThat(story.staysAtGate("C")).isTrue();
+  }
+
+  private void writeUntilTrimmed(String server) {
+    story.seconds(4);
+    for (int i = 0; i < 10; i++) {
+      story.save(server);
+    }
+    story.seconds(8);
   }
 
   @Test

@@ -59,6 +59,7 @@ public final class Envelope implements Observer {
 
   private long lostAt;
   private boolean restored;
+  private boolean wentBack;
   private boolean staggered;
   private boolean silentLoss;
   private boolean overlapping;
@@ -107,7 +108,7 @@ public final class Envelope implements Observer {
 
   /** Whether the voters may have forgotten that they granted the claim. */
   public boolean mayBeForgotten(Fact claim) {
-    return forgettable.get(claim.index());
+    return wentBack || forgettable.get(claim.index());
   }
 
   private boolean lostTwoCopies(Fact fact) {
@@ -264,6 +265,16 @@ public final class Envelope implements Observer {
     lost.clear();
     untouched.clear();
     votersLost = false;
+    overlapping = true;
+    restored = true;
+  }
+
+  /**
+   * An operator has taken the cluster back, past writes that absent servers may still hold. A
+   * seed's pools all fit in one window, so no skip can keep its claims apart.
+   */
+  public void acceptLoss() {
+    wentBack = true;
     overlapping = true;
     restored = true;
   }

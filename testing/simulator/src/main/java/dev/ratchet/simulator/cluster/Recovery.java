@@ -175,7 +175,7 @@ final class Recovery {
   }
 
   /**
-   * A stated limit: a damaged disk and a suspect witness wait for each other, since neither can
+   * A stated limit: a damaged disk and a reverted witness wait for each other, since neither can
    * tell whether that witness ever had the damaged end.
    */
   private boolean waitsForASuspect(Machine damaged) {
@@ -184,7 +184,7 @@ final class Recovery {
             .map(cluster::machine)
             .anyMatch(witness ->
                 witness.replica() instanceof Replica other
-                    && other.status().identity().suspect()
+                    && !other.status().identity().trust().mayBeWhole()
                     && other.status().waitingFor().contains(damaged.address()));
   }
 

@@ -153,6 +153,11 @@ public final class Simulation {
       if (servers <= 7 && random.nextInt(16) == 0) {
         new ArchiveTrouble(cluster, nemesis).run();
         cluster.settle();
+      } else if (servers <= 7
+          && cluster.machine("s0").hasTokenSource()
+          && random.nextInt(10) == 0) {
+        new WaysBack(cluster, tuning.retentionMillis() < 60_000).run();
+        cluster.settle();
       }
     } catch (Violation e) {
       violation = e;
