@@ -85,6 +85,11 @@ Of 1,200 seeds, with six races each, one failed. That was seed 1887 above. These
 No seed caught the wait for a notice's end, the wait of reads, or the rise above a notice, since each needs a write to come to light in a narrow window. So one race in four now aims at that window, and `BrokenOrderRulesTest` has a scripted history for each.
 Judging without the leases fails 1 seed of 100. **No test yet fails if the wave skips the notice at a site's entrance, or if it hands over nothing.** A seed costs about a second of processor time.
 
+### With the real write path
+
+`SimulatedWritesTest` runs the real route, `Writer` and merge, but had only the usual shape of each request. It now also has a compare-and-set that adds first, locks and unlocks, and a waiting write of two attributes.
+We took out three fixes together, and ran its 24 seeds. Ten found [the compare-and-set](bugs/compare-and-set-that-adds-first.md). None of the others found [the lock's lead](bugs/later-lock-loses-to-an-earlier-unlock.md) or [the borrowed version](bugs/waiting-write-borrows-a-version.md). Both need the last writes of an episode to fall on two sides of a cut, so only their own tests guard them.
+
 ## Cost
 
 A plain write that races nothing takes no extra trip: 2.15 ms in a simulated site and 51 ms between two, with the check of the leases or without it. Servers now renew their leases while changes flow, even if they have no readers.

@@ -91,6 +91,20 @@ class OrderHistoriesTest {
     assertThat(judge(false)).isEqualTo(requests.getLast().number);
   }
 
+  /** A limit: see journal/waiting-for-a-slow-site.md. */
+  @Test
+  void butItStillWinsIfAnotherSiteWasOutOfReach() {
+    Request plain = stranded();
+    far.losePower();
+    cluster.isolate(cluster.site(thirdSite()));
+    cluster.run(8 * SECOND);
+    assertThat(await(send(create(Kind.INCREMENT, CELL, owner))).result).isEqualTo(Result.SAVED);
+    cluster.heal();
+    far.start();
+
+    assertThat(judge(true)).isEqualTo(plain.number);
+  }
+
   @Test
   void anOwnerThatStopsClosesItsNoticesFirst() {
     Machine mate = cluster.site(owner.site()).stream().filter(it -> it != owner).toList().getLast();
