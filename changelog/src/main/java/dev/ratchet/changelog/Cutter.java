@@ -4,6 +4,7 @@ import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.NamedValues;
 import dev.ratchet.directory.recycle.PastEntries;
+import dev.ratchet.directory.tree.Place;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.EventText;
 import dev.ratchet.history.History;
@@ -74,6 +75,8 @@ final class Cutter {
   /** Those whose winning rename has been played. */
   private final Set<Long> named = new HashSet<>();
 
+  private boolean hadOrphans;
+
   Cutter(
       Configuration configuration,
       History history,
@@ -117,6 +120,9 @@ final class Cutter {
     placed.stream()
         .sorted(Comparator.comparing(id -> id == EntryId.LOST_AND_FOUND))
         .forEach(this::settle);
+    if (hadOrphans && !places.has(EntryId.LOST_AND_FOUND)) {
+      delete(EntryId.LOST_AND_FOUND, nowMillis);
+    }
     carryDescendants();
     doubtReferrers();
     correctValues();
@@ -145,6 +151,7 @@ final class Cutter {
     if (id == EntryId.SCHEMA) {
       new Definitions(directory, beliefs).take(event);
     }
+    noteIfOrphan(id);
     switch (event.kind()) {
       case ADD -> {
         arrive(id, standingFor(id, Objects.requireNonNull(event.newName())));
@@ -162,11 +169,61 @@ final class Cutter {
         if (new PastEntries(directory).liveOrDeleted(id) instanceof Entry entry) {
           Standing back = places.of(id).living(true);
           add(entry, event.newName() instanceof Name name ? standingFor(id, name) : back, millis);
+          retellBelow(id, true, millis);
         }
       }
       case MEMBERSHIP, UNDO, CUT -> {}
     }
+    noteIfOrphan(id);
     rights.take(event);
+  }
+
+  /** A full read may have found it so, though the directory no longer shows that. */
+  private void noteIfOrphan(long id) {
+    long parent = places.of(id).parent();
+    if (parent != EntryId.BASE && parent != EntryId.LOST_AND_FOUND && places.has(id) && !places.of(parent).live()) {
+      mayHaveBeenOrphan(id);
+    }
+  }
+
+  private void mayHaveBeenOrphan(long id) {
+    places.mayHaveStood(id, new Standing(EntryId.LOST_AND_FOUND, places.of(id).rdn(), true));
+    moved.add(id);
+    hadOrphans = true;
+  }
+
+  /** An entry that the copy has under the name that another now leaves may have shown as a loser. */
+  private void retellNamesake(long leaver, Standing left, long millis) {
+    if (places.dn(left.parent()) instanceof Dn parent
+        && directory.get(parent.child(Rdn.of(left.rdn()))) instanceof Entry rival
+        && rival.id() != leaver
+        && places.has(rival.id())
+        && Objects.equals(places.dn(rival.id()), rival.dn())) {
+      String marked = Place.markedRdn(rival.name().rdn(), rival.uuid()).toString();
+      places.mayHaveStood(rival.id(), new Standing(left.parent(), marked, true));
+      retell(rival, millis);
+    }
+  }
+
+  /**
+   * The copy has kept these, but a full read may have missed them or found them elsewhere: a large
+   * delete hides them before their own events come, and any other makes them orphans.
+   */
+  private void retellBelow(long parent, boolean wasDeleted, long millis) {
+    for (long id : directory.children(parent, MAX_ENTRIES + 1)) {
+      if (places.has(id) && places.of(id).parent() == parent && directory.get(id) instanceof Entry entry) {
+        if (wasDeleted) {
+          mayHaveBeenOrphan(id);
+        }
+        retell(entry, millis);
+      }
+    }
+  }
+
+  /** An add replaces whatever the copy has. */
+  private void retell(Entry entry, long millis) {
+    add(entry, places.of(entry.id()), millis);
+    retellBelow(entry.id(), false, millis);
   }
 
   /** A name that a conflict has taken from it never shows. */
@@ -263,6 +320,9 @@ final class Cutter {
       // It has still taken the values that waited for that name.
       moved.add(id);
     }
+    if (loses || !places.has(id)) {
+      retellNamesake(id, Standing.of(name, true), event.stamp().timeMillis());
+    }
     boolean isPlain =
         !loses && to.equals(Standing.of(name, true)) && from.equals(Standing.of(oldName, true));
     for (ValueChange change : event.values()) {
@@ -311,6 +371,7 @@ final class Cutter {
     name(id, to, LogEdit.Verb.ADD);
     moved.add(id);
     renamed.add(id);
+    retellNamesake(id, from, millis);
   }
 
   private void name(long id, Standing at, LogEdit.Verb verb) {
@@ -336,7 +397,11 @@ final class Cutter {
       push(Item.whole(record(LogRecord.Kind.DELETE, id, millis, where(id).dn, null, List.of())));
     }
     moved.add(id);
-    places.put(id, places.of(id).living(false));
+    Standing from = places.of(id);
+    places.put(id, from.living(false));
+    if (from.live()) {
+      retellNamesake(id, from, millis);
+    }
     rights.comesOrGoes(id);
   }
 

@@ -166,6 +166,11 @@ final class Places {
     return dns;
   }
 
+  /** For a place that only a conflict gives, and no event tells. */
+  void mayHaveStood(long id, Standing at) {
+    unsettled(id).add(at);
+  }
+
   /** Where a full read may have found it. */
   List<Standing> possible(long id) {
     return Stream.concat(Stream.of(of(id), initial(id)), unsettled(id).stream())
@@ -181,7 +186,7 @@ final class Places {
           EntryState state = state(id);
           if (!FormerNames.wasEverRenamed(state)
               || (settling.covers(state.nameStamp()) && settling.covers(state.givenStamp()))) {
-            return Set.of();
+            return new LinkedHashSet<>();
           }
           return past(id).stream()
               .filter(event -> after.covers(event.stamp()) && !settling.covers(event.stamp()))

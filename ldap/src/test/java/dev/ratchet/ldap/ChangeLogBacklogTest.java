@@ -1,6 +1,7 @@
 package dev.ratchet.ldap;
 
 import static dev.ratchet.ldap.Clinic.BASE;
+import static dev.ratchet.ldap.Clinic.EVERYONE;
 import static dev.ratchet.ldap.Clinic.PEOPLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +14,7 @@ import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.SearchScope;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.model.Write;
+import dev.ratchet.model.Write.Draft;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.state.change.Author;
 import dev.ratchet.state.change.Op;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,22 +79,41 @@ class ChangeLogBacklogTest {
     assertThat(copyOf(ANN).getAttributeValues(attribute)).containsExactlyInAnyOrder(shown);
   }
 
+  @Test
+  void anOrphanThatOnlyTheFullReadSawGoesBack() throws Exception {
+    String ward = "ou=ward," + BASE;
+    admin.add("dn: " + ward, "objectClass: organizationalUnit");
+    add("uid=bob," + ward);
+    admin.modify(EVERYONE, new Modification(ModificationType.ADD, "member", "uid=bob," + ward));
+    logged.eventsACut = 1000;
+    LogConsumer consumer = new LogConsumer(admin);
+    long id = logged.clinic.directory.get(Dn.of(ward)).id();
+    arrives(new Op.Delete(id, id), logged.clinic.replica.timeMillis(), List.of());
+    assertThat(admin.getEntry("uid=bob,cn=LostAndFound," + BASE)).isNotNull();
+    consumer.readAll();
+    logged.undelete(ward, id);
+    consumer.assertFollows();
+  }
+
   /** As a server would that has not heard of the name's holder. */
   private void renameAsIfUnheardOf(String from, String taken) {
     Directory directory = logged.clinic.directory;
     var holder = directory.get(Dn.of(taken));
     var entry = directory.get(Dn.of(from));
     var found = new Provenance.Overwritten(0, entry.name(), List.of());
+    Op rename = new Op.Rename(entry.id(), holder.name(), List.of());
+    arrives(rename, holder.nameStamp().version() + 1, List.of(found));
+  }
+
+  private void arrives(Op op, long version, List<Provenance.Overwritten> found) {
     byte[] payload =
-        Payload.encode(
-            List.of(new Op.Rename(entry.id(), holder.name(), List.of())),
-            new Provenance(new Author(entry.id(), Author.Command.NONE), "b", List.of(found)));
+        Payload.encode(List.of(op), new Provenance(new Author(op.id(), Author.Command.NONE), "b", found));
     CompletableFuture<Write.Outcome> saved = new CompletableFuture<>();
     logged.clinic.replica.submit(
         new Write() {
           @Override
           public Verdict check(Draft draft) {
-            return new Verdict.Accept(holder.nameStamp().version() + 1, payload);
+            return new Verdict.Accept(version, payload);
           }
 
           @Override

@@ -11,9 +11,6 @@ import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import dev.ratchet.schema.Dn;
-import dev.ratchet.write.request.ParsedWrite;
-import dev.ratchet.write.request.ServerWrite;
-import dev.ratchet.write.request.WriteOptions;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -201,10 +198,7 @@ class ChangeLogValuesTest {
     long id = logged.clinic.directory.get(Dn.of(ANN)).id();
     admin.delete(ANN);
     consumer = new LogConsumer(admin);
-    var undelete =
-        new ServerWrite.Command(new ParsedWrite.Undelete(Dn.of(ANN), id), WriteOptions.NONE);
-    var security = logged.clinic.security;
-    assertThat(security.route().submit(security.operator(), undelete).join().saved()).isTrue();
+    logged.undelete(ANN, id);
     assertThat(consumer.assertFollows().getFirst().getChangeType()).isEqualTo(ChangeType.ADD);
   }
 

@@ -1,5 +1,7 @@
 package dev.ratchet.ldap;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.ratchet.changelog.Cuts;
 import dev.ratchet.changelog.LogReader;
 import dev.ratchet.changelog.LogSource;
@@ -9,7 +11,11 @@ import dev.ratchet.changelog.StoredCuts;
 import dev.ratchet.history.History;
 import dev.ratchet.history.HistoryStore;
 import dev.ratchet.model.Change;
+import dev.ratchet.schema.Dn;
 import dev.ratchet.write.Pauses;
+import dev.ratchet.write.request.ParsedWrite;
+import dev.ratchet.write.request.ServerWrite;
+import dev.ratchet.write.request.WriteOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,6 +60,11 @@ final class LoggedClinic implements History, LogSource, AutoCloseable {
             () -> CompletableFuture.completedFuture(true));
     clinic.server.dropClients();
     clinic.server.open(clinic.directory, clinic.security, clinic.replica, null, this);
+  }
+
+  void undelete(String dn, long id) {
+    var undelete = new ServerWrite.Command(new ParsedWrite.Undelete(Dn.of(dn), id), WriteOptions.NONE);
+    assertThat(clinic.security.route().submit(clinic.security.operator(), undelete).join().saved()).isTrue();
   }
 
   @Override
