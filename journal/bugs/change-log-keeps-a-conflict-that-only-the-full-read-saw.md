@@ -8,4 +8,4 @@
 
 **Fix.** An entry gets a new add if a rival leaves its name, or if an entry above it is undeleted while the copy has it. The container of orphans gets a delete if it may have shown. The same add is meant for entries that a large delete hid before it was undone, which no test forces.
 
-**Test.** `ChangeLogBacklogTest.anOrphanThatOnlyTheFullReadSawGoesBack`, and the histories `change-log-keeps-a-container-of-orphans` and `change-log-keeps-a-losers-name`.
+**Test.** `ChangeLogBacklogTest.anOrphanThatOnlyTheFullReadSawGoesBack`, and the history `change-log-keeps-a-losers-name`. One shape is still open: the container stays if the undelete is numbered before the move that made the orphan.

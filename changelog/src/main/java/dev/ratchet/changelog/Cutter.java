@@ -181,7 +181,10 @@ final class Cutter {
   /** A full read may have found it so, though the directory no longer shows that. */
   private void noteIfOrphan(long id) {
     long parent = places.of(id).parent();
-    if (parent != EntryId.BASE && parent != EntryId.LOST_AND_FOUND && places.has(id) && !places.of(parent).live()) {
+    if (parent != EntryId.BASE
+        && parent != EntryId.LOST_AND_FOUND
+        && places.has(id)
+        && !places.of(parent).live()) {
       mayHaveBeenOrphan(id);
     }
   }
@@ -192,7 +195,9 @@ final class Cutter {
     hadOrphans = true;
   }
 
-  /** An entry that the copy has under the name that another now leaves may have shown as a loser. */
+  /**
+   * An entry that the copy has under the name that another now leaves may have shown as a loser.
+   */
   private void retellNamesake(long leaver, Standing left, long millis) {
     if (places.dn(left.parent()) instanceof Dn parent
         && directory.get(parent.child(Rdn.of(left.rdn()))) instanceof Entry rival
@@ -211,7 +216,9 @@ final class Cutter {
    */
   private void retellBelow(long parent, boolean wasDeleted, long millis) {
     for (long id : directory.children(parent, MAX_ENTRIES + 1)) {
-      if (places.has(id) && places.of(id).parent() == parent && directory.get(id) instanceof Entry entry) {
+      if (places.has(id)
+          && places.of(id).parent() == parent
+          && directory.get(id) instanceof Entry entry) {
         if (wasDeleted) {
           mayHaveBeenOrphan(id);
         }

@@ -107,7 +107,8 @@ class ChangeLogBacklogTest {
 
   private void arrives(Op op, long version, List<Provenance.Overwritten> found) {
     byte[] payload =
-        Payload.encode(List.of(op), new Provenance(new Author(op.id(), Author.Command.NONE), "b", found));
+        Payload.encode(
+            List.of(op), new Provenance(new Author(op.id(), Author.Command.NONE), "b", found));
     CompletableFuture<Write.Outcome> saved = new CompletableFuture<>();
     logged.clinic.replica.submit(
         new Write() {

@@ -63,8 +63,10 @@ final class LoggedClinic implements History, LogSource, AutoCloseable {
   }
 
   void undelete(String dn, long id) {
-    var undelete = new ServerWrite.Command(new ParsedWrite.Undelete(Dn.of(dn), id), WriteOptions.NONE);
-    assertThat(clinic.security.route().submit(clinic.security.operator(), undelete).join().saved()).isTrue();
+    var undelete =
+        new ServerWrite.Command(new ParsedWrite.Undelete(Dn.of(dn), id), WriteOptions.NONE);
+    assertThat(clinic.security.route().submit(clinic.security.operator(), undelete).join().saved())
+        .isTrue();
   }
 
   @Override
