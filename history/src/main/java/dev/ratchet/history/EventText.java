@@ -11,6 +11,7 @@ import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.directory.recycle.RecycleBin;
+import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.platform.Wording;
 import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
@@ -101,6 +102,7 @@ public final class EventText {
                   Stream.ofNullable(directory.get(dn)).map(live -> live.uuid() + " (live)"),
                   deleted)
               .toList();
+      holders = Stream.concat(holders.stream(), renamedFrom(dn, sinceMillis)).toList();
       if (holders.size() > 1) {
         throw new IllegalArgumentException(
             "several accounts have had the name %s; give --by the entryUUID of one: %s"
@@ -108,6 +110,23 @@ public final class EventText {
       }
     }
     return new AuthorFilter(entry(name), "");
+  }
+
+  /** The first live entry to have given up that name since. */
+  private Stream<String> renamedFrom(Dn dn, long sinceMillis) {
+    if (dn.isRoot() || !(directory.get(dn.parent()) instanceof Entry parent)) {
+      return Stream.empty();
+    }
+    FormerNames.Tenure first =
+        new FormerNames(directory.published().store())
+            .firstAfter(
+                parent.id(),
+                dn.rdn().normalized(),
+                () -> sinceMillis,
+                _ -> false,
+                it -> directory.get(it.id()) instanceof Entry live && !live.dn().equals(dn));
+    return Stream.ofNullable(first == null ? null : directory.get(first.id()))
+        .map(live -> "%s (now %s)".formatted(live.uuid(), live.dn()));
   }
 
   /** Takes ISO 8601, with a Z or an offset. */

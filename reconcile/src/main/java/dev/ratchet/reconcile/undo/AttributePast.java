@@ -308,10 +308,13 @@ final class AttributePast {
     }
   }
 
-  /** Many clients replace an only value by deleting it and adding another. */
+  /**
+   * Many clients replace an only value by deleting it and adding another. An end is one member's.
+   */
   private boolean corrects(Word word) {
     ValueChange change = word.change();
     return !meanings.areMembers()
+        && !meanings.type().equals(Types.MEMBER_END)
         && word.event().kind() == Event.Kind.MODIFY
         && change.before().size() == 1
         && !change.after().isEmpty()

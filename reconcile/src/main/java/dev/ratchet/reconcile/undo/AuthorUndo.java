@@ -172,7 +172,11 @@ public final class AuthorUndo {
         id -> giveValues(id, run, places, _ -> {}),
         lines -> lines.forEach(report.listener()));
     if (hasDefinitions) {
-      LongPredicate counts = id -> !run.dryRun() || !Ids.contains(entries, id);
+      LongPredicate counts =
+          id ->
+              run.dryRun()
+                  ? !Ids.contains(entries, id)
+                  : (directory.get(id) != null || !run.scope().uses.hasVoidBirth(id));
       giveValues(
               EntryId.SCHEMA,
               run,

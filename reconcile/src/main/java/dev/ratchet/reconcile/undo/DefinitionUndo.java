@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.recycle.Tombstone;
+import dev.ratchet.directory.recycle.Tombstones;
 import dev.ratchet.directory.search.Access;
 import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
@@ -69,6 +71,11 @@ final class DefinitionUndo {
     while (!all.done()) {
       if (all.next() instanceof Entry entry && counts.test(entry.id())) {
         undo.note(entry);
+      }
+    }
+    for (long id : Tombstones.since(directory.published(), 0)) {
+      if (counts.test(id) && Tombstone.of(directory, id) instanceof Tombstone kept) {
+        undo.note(kept.undeletedAnywhere());
       }
     }
     if (undo.allows(left)) {

@@ -6,6 +6,7 @@ import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.write.fixture.WritableStore.delete;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static dev.ratchet.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.rename;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -96,11 +97,12 @@ class AuthorUndoTest extends UndoFixture {
     assertThat(shown(east)).isEqualTo(before);
   }
 
-  @Test
-  void aNameThatTwoAccountsHaveHadIsRefused() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNameThatTwoAccountsHaveHadIsRefused(boolean isDeleted) {
     String uuid = east.entry(JOB).uuid().toString();
     as(job, modify(ANN, "replace: sn|sn: Bad"));
-    as(admin, delete(JOB), person(JOB));
+    as(admin, isDeleted ? delete(JOB) : rename(JOB, "uid=old", null), person(JOB));
     assertThatThrownBy(this::undo).hasMessageContaining(uuid);
     undone = uuid;
     assertThat(undo()).containsExactly("UNDONE " + ANN + ": set sn");

@@ -2,6 +2,7 @@ package dev.ratchet.reconcile.undo;
 
 import static dev.ratchet.write.fixture.WritableStore.ANN;
 import static dev.ratchet.write.fixture.WritableStore.BOB;
+import static dev.ratchet.write.fixture.WritableStore.delete;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,5 +50,13 @@ class DefinitionUndoTest extends UndoFixture {
     assertThat(run(false, false)).allMatch(line -> line.startsWith("UNDONE"));
     assertThat(east.values(ANN, "ward")).containsExactly("icu");
     assertThat(east.values(BOB, "ward")).containsExactly("icu");
+  }
+
+  @Test
+  void oneStaysThatAnEntryInTheBinNeeds() {
+    as(job, define("ward", 1));
+    as(admin, give(BOB, "ward"), delete(BOB));
+    undo();
+    assertThat(east.directory.schema().type("ward").known()).isTrue();
   }
 }

@@ -200,4 +200,21 @@ class EndUndoTest extends UndoFixture {
     assertThat(undo()).singleElement().asString().contains("kept the end");
     assertThat(east.values(NURSES, "ratchetMemberEnd")).hasSize(1);
   }
+
+  @Test
+  void anExtensionOfOneMembersEndSaysNothingOfAnothers() {
+    String end = "%s: ratchetMemberEnd|ratchetMemberEnd: %d0101000000Z %s";
+    as(admin, modify(NURSES, end.formatted("add", 2090, ANN)));
+    begin();
+    as(
+        job,
+        modify(NURSES, end.formatted("delete", 2090, ANN)),
+        modify(NURSES, "add: member|member: " + BOB + "|-|" + end.formatted("add", 2091, BOB)));
+    as(
+        admin,
+        modify(
+            NURSES, end.formatted("delete", 2091, BOB) + "|-|" + end.formatted("add", 2092, BOB)));
+    undo();
+    assertThat(east.values(NURSES, "ratchetMemberEnd")).anyMatch(value -> value.startsWith("2090"));
+  }
 }
