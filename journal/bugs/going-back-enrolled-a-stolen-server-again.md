@@ -6,6 +6,9 @@
 
 **Cause.** The removal is a write, and was given up with all others. Unlike that of a full server, it replaces no secret, so nothing outside the data remembered it.
 
-**Fix.** Each host notes the certificates of removed enrolments among its credentials, with the history in which they went. In another history it turns such a server away, and deletes the enrolment again. An undelete ends the note.
+**Fix.** Each host notes the certificates of removed enrolments among its credentials, with the history in which they went. In another history it turns such a server away, and deletes the enrolment again. The note ends if the entry is live in that same history, or has had that delete.
 
-**Test.** `SitesTest.aRestoreDoesNotTakeBackTheRemovalOfAStolenServer`.
+The first fix took any enrolment that appeared between two looks for an undelete. A tester showed both ways in which that is wrong: a returning server's enrolment ended the note, and a host that had missed an undelete removed the server at the next `reopen`.
+A `reopen` without the archive's word began no history either, so it now leaves a mark that only this note and read-only servers go by.
+
+**Test.** `SitesTest.aRestoreDoesNotTakeBackTheRemovalOfAStolenServer` and `aHostThatMissedAnUndeleteForgetsTheRemoval`.

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.recycle.Tombstones;
+import dev.ratchet.model.Sha256;
 import dev.ratchet.readonly.Hospital.Machine;
 import dev.ratchet.readonly.follower.FollowerState;
+import dev.ratchet.readonly.source.Enrolment;
 import dev.ratchet.server.Permit;
 import dev.ratchet.server.setup.FoundingTicket;
 import dev.ratchet.server.setup.Restoration;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -191,6 +194,31 @@ final class SitesTest {
 
       stolen.awaitState(FollowerState.SEEDING);
       assertThat(Permit.enrolments(first.directory())).isEmpty();
+    }
+  }
+
+  @Test
+  void aHostThatMissedAnUndeleteForgetsTheRemoval() throws Exception {
+    try (Hospital hospital = new Hospital(folder, "hub", "hub")) {
+      hospital.addClinic("clinic", List.of());
+      byte[] certificate =
+          hospital
+              .hub()
+              .directory()
+              .get(Enrolment.dnOf("clinic"))
+              .values(hospital.hub().directory().schema().attr(Enrolment.CERTIFICATE))
+              .getFirst();
+      hospital.full.forEach(Machine::stop);
+      Path note = folder.resolve("credentials/removed-read-only");
+      Files.writeString(
+          note, HexFormat.of().formatHex(Sha256.newDigest().digest(certificate)) + " 0/0/0 1\n");
+
+      for (Machine machine : hospital.full) {
+        machine.start();
+      }
+
+      eventually(() -> assertThat(note).isEmptyFile());
+      assertThat(Permit.enrolments(hospital.hub().directory())).hasSize(1);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.ratchet.model.Sha256;
 import dev.ratchet.platform.PrivateFiles;
 import dev.ratchet.platform.ServerLog;
 import dev.ratchet.replication.ledger.Timeline;
+import dev.ratchet.replication.record.Reopenings;
 import dev.ratchet.security.EnrolmentRemovals;
 import dev.ratchet.write.request.ParsedWrite;
 import dev.ratchet.write.request.WriteGuard;
@@ -16,11 +17,9 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -30,9 +29,16 @@ import java.util.stream.Collectors;
  * before a removal makes it again, and a stolen server stays out.
  */
 public final class RemovedEnrolments {
+  /** {@code deletes} counts those of its entry, so an entry with fewer is from before this one. */
+  private record Removal(String history, int deletes) {
+    boolean wasUndoneBy(String present, Entry live) {
+      return !history.equals(present) && live.state().deletions().size() < deletes;
+    }
+  }
+
   private final Path file;
   private String lastHistory = "";
-  private Set<String> lastEnrolled = Set.of();
+  private Map<String, Entry> lastEnrolled = Map.of();
 
   public RemovedEnrolments(Path credentials) {
     file = credentials.resolve("removed-read-only");
@@ -40,27 +46,35 @@ public final class RemovedEnrolments {
 
   /** Whether only going back has undone the removal of the server with this certificate. */
   public boolean isRevived(String certificate, ServingParts run) throws IOException {
-    return read().get(digestOf(certificate.getBytes(ISO_8859_1))) instanceof String removedIn
-        && !removedIn.equals(historyOf(run));
+    String digest = digestOf(certificate.getBytes(ISO_8859_1));
+    return read().get(digest) instanceof Removal removal
+        && entriesIn(run, false).get(digest) instanceof Entry live
+        && removal.wasUndoneBy(historyOf(run), live);
   }
 
-  /** Notes the removals and undeletes since the last call, and removes what has been revived. */
+  /** Notes new removals, forgets those that an operator has undone, and repeats the others. */
   void review(ServingParts run) throws IOException {
     String history = historyOf(run);
     Map<String, Entry> enrolled = entriesIn(run, false);
-    Map<String, String> noted = read();
-    Set<String> gone = new HashSet<>(entriesIn(run, true).keySet());
-    if (history.equals(lastHistory)) {
-      gone.addAll(lastEnrolled);
-      noted.keySet().removeIf(each -> enrolled.containsKey(each) && !lastEnrolled.contains(each));
-    }
-    gone.removeAll(enrolled.keySet());
-    gone.forEach(each -> noted.put(each, history));
+    Map<String, Removal> noted = read();
+    entriesIn(run, true).keySet().stream()
+        .filter(each -> !enrolled.containsKey(each))
+        .forEach(each -> noted.putIfAbsent(each, new Removal(history, 1)));
+    lastEnrolled.forEach((each, entry) -> {
+      if (history.equals(lastHistory) && !enrolled.containsKey(each)) {
+        noted.put(each, new Removal(history, entry.state().deletions().size() + 1));
+      }
+    });
+    noted
+        .entrySet()
+        .removeIf(each ->
+            enrolled.get(each.getKey()) instanceof Entry live
+                && !each.getValue().wasUndoneBy(history, live));
     write(noted);
     lastHistory = history;
-    lastEnrolled = enrolled.keySet();
+    lastEnrolled = enrolled;
     enrolled.forEach((digest, entry) -> {
-      if (!noted.getOrDefault(digest, history).equals(history)
+      if (noted.containsKey(digest)
           && run.writer()
               .write(new ParsedWrite.Delete(entry.dn()), WriteOptions.NONE, WriteGuard.NONE)
               .join()
@@ -72,8 +86,13 @@ public final class RemovedEnrolments {
   }
 
   private static String historyOf(ServingParts run) {
-    Timeline line = run.ask(replica -> Timeline.of(replica.ledger())).join();
-    return line.epoch() + "/" + line.reopenings();
+    return run.ask(
+            replica -> {
+              Timeline line = Timeline.of(replica.ledger());
+              long unheard = replica.ledger().roster().marks().get(Reopenings.UNHEARD);
+              return line.epoch() + "/" + line.reopenings() + "/" + unheard;
+            })
+        .join();
   }
 
   /** The enrolments, or the removals that wait for their servers, by their certificates. */
@@ -93,22 +112,29 @@ public final class RemovedEnrolments {
     return HexFormat.of().formatHex(Sha256.newDigest().digest(certificate));
   }
 
-  private Map<String, String> read() throws IOException {
+  private Map<String, Removal> read() throws IOException {
     List<String> lines = Files.isReadable(file) ? Files.readAllLines(file, ISO_8859_1) : List.of();
-    Map<String, String> noted = new TreeMap<>();
+    Map<String, Removal> noted = new TreeMap<>();
     lines.stream()
-        .map(line -> line.split(" ", 2))
-        .forEach(words -> noted.put(words[0], words[words.length - 1]));
+        .filter(line -> line.matches("\\S+ \\S+ \\d{1,9}"))
+        .map(line -> line.split(" ", -1))
+        .forEach(words -> noted.put(words[0], new Removal(words[1], Integer.parseInt(words[2]))));
     return noted;
   }
 
   /** A host that supplies the credentials read-only keeps none. */
-  private void write(Map<String, String> noted) throws IOException {
+  private void write(Map<String, Removal> noted) throws IOException {
     if (Files.isWritable(file.resolveSibling("")) && !noted.equals(read())) {
       PrivateFiles.replace(
           file,
           noted.entrySet().stream()
-              .map(each -> each.getKey() + " " + each.getValue() + "\n")
+              .map(each ->
+                  each.getKey()
+                      + " "
+                      + each.getValue().history
+                      + " "
+                      + each.getValue().deletes
+                      + "\n")
               .collect(Collectors.joining()));
     }
   }

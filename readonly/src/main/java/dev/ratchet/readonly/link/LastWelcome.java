@@ -6,6 +6,7 @@ import dev.ratchet.model.ByteReader;
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.model.Sha256;
 import dev.ratchet.peer.trust.ClusterSecret;
+import dev.ratchet.replication.ledger.Marks;
 import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.record.Epochs;
 import dev.ratchet.replication.record.Reopenings;
@@ -48,15 +49,25 @@ public record LastWelcome(Credential.Label label, Epochs epochs, String certific
   }
 
   /** What a source puts into its welcome. A follower only repeats it. */
-  public static Epochs historyOf(Epochs epochs, Reopenings reopenings) {
+  public static Epochs historyOf(Epochs epochs, Marks marks) {
     Stream<Long> rounds =
-        reopenings.rounds().values().stream().distinct().sorted(reverseOrder()).limit(MOST_ROUNDS);
+        Stream.concat(
+                marks.reopenings().rounds().values().stream(),
+                marks.under(Reopenings.UNHEARD).values().stream())
+            .distinct()
+            .sorted(reverseOrder())
+            .limit(MOST_ROUNDS);
     return new Epochs(
         epochs.number(), Stream.concat(epochs.superseded().stream(), rounds).toList());
   }
 
+  public boolean mayPrecede(long epoch, Marks marks) {
+    return mayPrecede(new Timeline(epoch, marks.reopenings().lastRound()))
+        || mayPrecede(new Timeline(epoch, marks.get(Reopenings.UNHEARD)));
+  }
+
   /** A rival counts, since the cluster may have gone back twice to one backup or snapshot. */
-  public boolean mayPrecede(Timeline source) {
+  boolean mayPrecede(Timeline source) {
     return source.epoch() == epochs.number()
         ? source.reopenings() != 0 && !epochs.supersedes(source.reopenings())
         : !epochs.supersedes(source.epoch());

@@ -15,7 +15,6 @@ import dev.ratchet.readonly.link.Messages;
 import dev.ratchet.readonly.link.Refused;
 import dev.ratchet.readonly.link.Waits;
 import dev.ratchet.replication.Replica;
-import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.port.ReplicaStatus;
 import dev.ratchet.replication.record.Epochs;
 import dev.ratchet.security.policy.Configuration;
@@ -142,8 +141,9 @@ public final class Source implements FollowerService {
 
   /** A server that is open only for reads may lack any enrolment. */
   private boolean hasLost(LastWelcome last) throws IOException {
-    return journal.askInTurn(
-        replica -> replica.isPastGate() && last.mayPrecede(Timeline.of(replica.ledger())));
+    return journal.askInTurn(replica ->
+        replica.isPastGate()
+            && last.mayPrecede(replica.ledger().epoch(), replica.ledger().roster().marks()));
   }
 
   private ClusterSecret secret() {
@@ -168,8 +168,7 @@ public final class Source implements FollowerService {
     }
     Epochs history =
         journal.askInTurn(replica ->
-            LastWelcome.historyOf(
-                replica.ledger().epochs(), replica.ledger().roster().marks().reopenings()));
+            LastWelcome.historyOf(replica.ledger().epochs(), replica.ledger().roster().marks()));
     return new Messages.Welcome(
         status.site(),
         status.servers().stream()

@@ -2,11 +2,10 @@ package dev.ratchet.readonly.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ratchet.replication.ledger.Marks;
 import dev.ratchet.replication.ledger.Timeline;
 import dev.ratchet.replication.record.Epochs;
 import dev.ratchet.replication.record.Reopenings;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +24,10 @@ final class LastWelcomeTest {
 
   @Test
   void soCanOnlyAReopeningThatTheWelcomeDidNotKnow() {
-    Reopenings known = new Reopenings(new TreeMap<>(Map.of("a", 100L, "b", 200L)));
+    Marks known = new Marks();
+    known.take(Marks.record(Reopenings.MARK + "a", 100));
+    known.take(Marks.record(Reopenings.MARK + "b", 200));
+    known.take(Marks.record(Reopenings.UNHEARD, 50));
     Epochs welcomed = LastWelcome.historyOf(Epochs.NONE, known);
     LastWelcome heard = new LastWelcome(new Credential.Label("north", 7), welcomed, "pem");
 
@@ -33,5 +35,8 @@ final class LastWelcomeTest {
             LongStream.of(0, 100, 150, 200, 300)
                 .filter(round -> heard.mayPrecede(new Timeline(0, round))))
         .containsExactly(150L, 300L);
+    assertThat(heard.mayPrecede(0, known)).isFalse();
+    known.take(Marks.record(Reopenings.UNHEARD, 250));
+    assertThat(heard.mayPrecede(0, known)).as("one without the archive's word").isTrue();
   }
 }

@@ -86,6 +86,10 @@ public final class ArchiveWitness {
     overruled = true;
   }
 
+  boolean wasOverruledUnheard() {
+    return overruled && testimony == null;
+  }
+
   /** Whether that word gives up writes which are known to be missing. */
   boolean givesUpWrites() {
     return followsReopen() || (overruled && showsLoss());

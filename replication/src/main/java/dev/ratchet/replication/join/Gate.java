@@ -121,7 +121,7 @@ public final class Gate {
           reopening.write(archive.pools());
         }
         if (first && poll.heardNoneRunning()) {
-          reopening.noteOutage();
+          reopening.noteOutage(archive.wasOverruledUnheard());
         }
         holdTrimsFor(poll.unheardAfterLostVoters());
         if (poll.hasVotes()) {

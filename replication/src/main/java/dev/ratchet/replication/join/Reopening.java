@@ -5,10 +5,12 @@ import dev.ratchet.replication.identity.LocalRun;
 import dev.ratchet.replication.identity.LostPools;
 import dev.ratchet.replication.ledger.Claims;
 import dev.ratchet.replication.ledger.Ledger;
+import dev.ratchet.replication.ledger.Marks;
 import dev.ratchet.replication.ledger.Outage;
 import dev.ratchet.replication.link.Peers;
 import dev.ratchet.replication.log.Log;
 import dev.ratchet.replication.record.Control;
+import dev.ratchet.replication.record.Reopenings;
 import java.util.BitSet;
 
 /**
@@ -50,7 +52,10 @@ final class Reopening {
   }
 
   /** Servers that all start together cannot tell whether they have gone back. An operator can. */
-  void noteOutage() {
+  void noteOutage(boolean archiveWasUnheard) {
+    if (archiveWasUnheard) {
+      log.originate(0, Marks.record(Reopenings.UNHEARD, self.clock().millis()));
+    }
     if (log.ledger().roster().entry(self.address()) != null && self.disk().hasRoom()) {
       new Outage(self.clock().floorMillis(), self.clock().millis() - self.ageMillis())
           .marks()

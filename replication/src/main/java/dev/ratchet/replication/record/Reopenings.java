@@ -21,6 +21,12 @@ public record Reopenings(SortedMap<String, Long> rounds) {
   /** How the name of each one's mark begins. */
   public static final String MARK = "reopening ";
 
+  /**
+   * The mark with the time at which an operator last opened servers without the archive's word.
+   * They may have lost nothing, so that begins no round.
+   */
+  public static final String UNHEARD = "reopened unheard";
+
   public long lastRound() {
     return rounds.values().stream().max(Long::compare).orElse(0L);
   }

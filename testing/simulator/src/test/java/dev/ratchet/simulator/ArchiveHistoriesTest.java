@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ratchet.replication.ledger.Claims;
 import dev.ratchet.replication.ledger.PoolRange;
 import dev.ratchet.replication.port.Tuning;
+import dev.ratchet.replication.record.Reopenings;
 import dev.ratchet.simulator.check.CopiesProveNothing;
 import dev.ratchet.simulator.world.DiskImage;
 import dev.ratchet.simulator.world.Fact;
@@ -165,6 +166,9 @@ class ArchiveHistoriesTest {
     awaitAll();
 
     assertThat(invocationIds()).isEqualTo(before);
+    assertThat(story.server("A").replica().ledger().roster().marks().get(Reopenings.UNHEARD))
+        .as("what read-only servers go by")
+        .isPositive();
   }
 
   @Test
