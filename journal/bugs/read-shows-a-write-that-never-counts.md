@@ -15,4 +15,5 @@ We first barred every read that met the entry. A doubt about an `ou` then stoppe
 
 **Cost.** That entry cannot be read or signed in to in that site until an owner is in reach.
 
-**Open.** Read-only servers, feeds that persist, the change log, the console and backups still show the write after 5 s, and later its correction.
+**Open.** Read-only servers, feeds that persist, the change log, the console and backups still show the write after 5 s, and later its correction. So does a server that restarts, if the write lies before the notice in its journal or over 4,096 changes back.
+Once the store has folded the write, a search by the old value finds nothing, and a refused write can tell of the new one.

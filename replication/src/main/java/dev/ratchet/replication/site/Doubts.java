@@ -17,6 +17,7 @@ import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.Mount;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -62,6 +63,11 @@ public final class Doubts {
     /** Whether its client has waited for long enough. */
     private boolean givenUp;
 
+    /**
+     * Whether it was found at a start, and before its notice. The owner has seen nearly all such.
+     */
+    private boolean lapses;
+
     /** That of the last record that bore on it. */
     private long settledUsn;
 
@@ -85,6 +91,7 @@ public final class Doubts {
       Doubt rest = new Doubt(stamp, cells, since);
       rest.awaited.addAll(awaited);
       rest.standing = standing;
+      rest.lapses = lapses;
       return rest;
     }
 
@@ -143,6 +150,10 @@ public final class Doubts {
   private boolean heardAtGate;
   private boolean begun;
   private boolean asking;
+
+  /** The scan at a start has met no open notice so far, and ends here. */
+  private long beforeNoticeUsn;
+
   private int standingCount;
   private long nextAskAt;
   private long writeUsn = -1;
@@ -192,6 +203,7 @@ public final class Doubts {
         return;
       }
       begun = true;
+      beforeNoticeUsn = applier.appliedUsn();
       boolean mayRace = heardAtGate || !notices.all().isEmpty();
       scannedUsn = Math.max(0, applier.appliedUsn() - (mayRace ? GATE_CHANGES : 0));
     }
@@ -254,7 +266,12 @@ public final class Doubts {
       }
       for (Change change : journal.read(scannedUsn, provenUsn, SCAN_WEIGHT)) {
         scannedUsn++;
-        if (!change.control() && !change.origin().equals(owners)) {
+        if (scannedUsn <= beforeNoticeUsn
+            && change.control()
+            && Control.decode(change.payload()) instanceof Control.Notices record
+            && !Collections.disjoint(record.open(), latest.open())) {
+          beforeNoticeUsn = 0;
+        } else if (!change.control() && !change.origin().equals(owners)) {
           boolean anywhere = change.stamp().version() <= unreportedUntil;
           judge(change, applier.cellsOf(change, id -> anywhere || entries.contains(id)));
         }
@@ -270,6 +287,7 @@ public final class Doubts {
       return;
     }
     Doubt doubt = new Doubt(change.stamp(), cells, self.now());
+    doubt.lapses = scannedUsn <= beforeNoticeUsn;
     records.stream().filter(heard -> heard.usn > scannedUsn).forEach(doubt::hear);
     notices.all().stream().filter(doubt::isUnder).forEach(doubt.awaited::add);
     if (doubt.fate() != Fate.CLEAR) {
@@ -303,6 +321,9 @@ public final class Doubts {
       } else if (!doubt.standing && !alone && waited <= self.timing().silence()) {
         // Safety rule: reads-wait-for-doubts.
         doubtedUsns.add(next.getKey());
+      } else if (doubt.lapses) {
+        doubt.givenUp = true;
+        each.remove();
       } else if (!doubt.standing) {
         doubt.standing = true;
         barredUsns.add(next.getKey());

@@ -170,6 +170,22 @@ class OrderHistoriesTest {
   }
 
   @Test
+  void aRestartInACutDoesNotBarWhatWasSavedBeforeTheNotice() {
+    await(send(create(Kind.PLAIN, CELL, owner)));
+    cluster.run(SECOND);
+    send(create(Kind.INCREMENT, CELL, owner));
+    cluster.runUntil(() -> !far.replica().ledger().notices().all().isEmpty(), SECOND);
+    cluster.isolate(cluster.site(far.site()));
+    cluster.run(8 * SECOND);
+    far.crash();
+    far.start();
+    cluster.run(20 * SECOND);
+
+    assertThat(far.replica().ledger().notices().all()).isNotEmpty();
+    assertThat(await(read(far)).result).isEqualTo(Result.SAVED);
+  }
+
+  @Test
   void aWriteInDoubtHasADeadOwnerReplacedAtOnce() {
     send(create(Kind.PLAIN, CELL, far));
     cluster.run(50 * MILLISECOND);
