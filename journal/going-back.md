@@ -17,7 +17,7 @@ A whole restore does that in its `Epoch` record, and a gate in `Reopening`. Both
 | A later disk that is whole | Merges | Merges | Stays closed | Refused | `GoingBackTest`, `RestoreHistoriesTest` |
 | A later disk that went back | Stays closed | Stays closed | Stays closed | Refused | `ReopenHistoriesTest` |
 | Earlier removals | Stand | Stand | Stand | End | `GoingBackTest`, `BackupTest` |
-| Later removals | Lost, but the new secret keeps the server out | The same | The same | End | |
+| Later removals | Lost. The new secret keeps the server out until the next removal, whose secret it may fetch. That is a known issue. | The same | The same | End | |
 | Secrets that had ended | Servers stay closed | The same | The command refuses | New secret | `BackupTest`, `EndedSecretsTest` |
 | Later enrolments | Erased | Erased | Erased | Turned away | `SitesTest`, `LastWelcomeTest`, `OtherClustersTest` |
 | Voters | The disks' own | The same | Founded again | The same | `AllRevertedHistoriesTest` |
