@@ -79,9 +79,46 @@ class ArchiveTest extends ArchiveRig {
     assertThat(unheldAfterRestoreOfFirstSite()).containsExactly(position(write));
   }
 
+  @Test
+  void alsoIfTheArchiveHasRestartedSince() throws IOException {
+    Stamp write = write(1);
+    cluster.cut = true;
+    write(3);
+    read(1);
+    new Witness(cluster, recording).turn(cluster.contacts());
+    crash();
+    open();
+    assertThat(unheldAfterRestore(new Witness(cluster, recording)))
+        .containsExactly(position(write));
+  }
+
+  @Test
+  void itsFolderIsNoOlderThanItWasOnceTheClocksHaveGoneBack() throws IOException {
+    cluster.setClocks(3_600_000);
+    write(0);
+    read(0);
+    long marked = recording.inStepMillis();
+    cluster.setClocks(0);
+    write(0);
+    read(0);
+    backUp();
+    backUp();
+    crash();
+    open();
+    cluster.nodes.getFirst().waits = true;
+    new Witness(cluster, recording).turn(cluster.contacts());
+
+    assertThat(recording.millis()).isLessThan(marked);
+    assertThat(cluster.nodes.getFirst().testimony.millis()).isGreaterThanOrEqualTo(marked);
+  }
+
   private List<Position> unheldAfterRestoreOfFirstSite() {
     Witness witness = new Witness(cluster, recording);
     witness.turn(cluster.contacts());
+    return unheldAfterRestore(witness);
+  }
+
+  private List<Position> unheldAfterRestore(Witness witness) {
     for (MockCluster.Node node : List.of(cluster.nodes.get(0), cluster.nodes.get(2))) {
       cluster.forget(node, 1);
       node.waits = true;

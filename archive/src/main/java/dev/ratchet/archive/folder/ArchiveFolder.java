@@ -45,6 +45,10 @@ public final class ArchiveFolder implements Closeable {
     last = list().last();
   }
 
+  public Path path() {
+    return path;
+  }
+
   public Listing list() throws IOException {
     return Listing.of(path);
   }

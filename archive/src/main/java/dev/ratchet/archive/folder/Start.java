@@ -11,10 +11,17 @@ import java.util.List;
  * piece has every head, and every ID pool that the archive has seen.
  *
  * @param gapMillis when the last gap or loss ended, or 0
+ * @param latestMillis the latest time that any piece before it had, which a clock may since have
+ *     gone back from
  * @param recipients names the keys that all from here on is encrypted to
  */
 public record Start(
-    Cause cause, String cluster, Timeline timeline, long gapMillis, String recipients) {
+    Cause cause,
+    String cluster,
+    Timeline timeline,
+    long gapMillis,
+    long latestMillis,
+    String recipients) {
   /** The order is part of the format. */
   public enum Cause {
     NEXT_BACKUP,
@@ -47,13 +54,13 @@ public record Start(
     Timeline timeline = Timeline.read(in);
     if (format < Format.SEVENTH) {
       var _ = in.varLong(); // The time of a loss, which the heads show.
-      return new Start(cause, cluster, timeline, in.varLong(), "unknown");
+      return new Start(cause, cluster, timeline, in.varLong(), 0, "unknown");
     }
-    return new Start(cause, cluster, timeline, in.varLong(), in.text());
+    return new Start(cause, cluster, timeline, in.varLong(), in.varLong(), in.text());
   }
 
   void write(ByteWriter out) {
     timeline.write(out.varLong(CAUSES.indexOf(cause)).text(cluster));
-    out.varLong(gapMillis).text(recipients);
+    out.varLong(gapMillis).varLong(latestMillis).text(recipients);
   }
 }

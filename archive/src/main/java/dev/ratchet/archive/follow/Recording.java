@@ -19,6 +19,7 @@ import dev.ratchet.replication.record.Control;
 import dev.ratchet.replication.record.PackedChanges;
 import dev.ratchet.replication.record.Position;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -59,6 +60,7 @@ public final class Recording {
   private long taken;
   private long changeBytes;
   private long millis;
+  private long latestMillis;
   private long inStepMillis;
   private boolean wentBack;
   private @Nullable IOException failure;
@@ -114,6 +116,8 @@ public final class Recording {
     spread.resume(piece);
     pools.or(piece.pools());
     millis = piece.millis();
+    latestMillis =
+        Math.max(latestMillis(), piece.start() instanceof Start start ? start.latestMillis() : 0);
     inStepMillis = piece.allSitesMillis() > 0 ? piece.allSitesMillis() : inStepMillis;
     if (piece.base() instanceof Base named) {
       if (listing.bases().contains(named)) {
@@ -155,11 +159,13 @@ public final class Recording {
         started != null
             && started.start.timeline().epoch() == server.timeline().epoch()
             && !new Heads(server.heads()).hold(writes.all());
+    latestMillis = latestMillis();
     millis = server.millis();
     pools.or(server.pools());
     long gapMillis = lost || cause != Start.Cause.NEW_TIMELINE ? millis : 0;
     start(
-        new Start(cause, server.cluster(), server.timeline(), gapMillis, recipients()),
+        new Start(
+            cause, server.cluster(), server.timeline(), gapMillis, latestMillis(), recipients()),
         server.heads(),
         server.heads(),
         List.of());
@@ -210,7 +216,8 @@ public final class Recording {
 
   private Start next(Start.Cause cause) {
     Start last = Objects.requireNonNull(started).start;
-    return new Start(cause, last.cluster(), last.timeline(), last.gapMillis(), recipients());
+    return new Start(
+        cause, last.cluster(), last.timeline(), last.gapMillis(), latestMillis(), recipients());
   }
 
   private void start(
@@ -243,6 +250,7 @@ public final class Recording {
       seal();
       bySite.clear();
       wentBack = true;
+      latestMillis = latestMillis();
       millis = nowMillis;
     } else if (askedMillis <= millis) {
       millis = Math.max(millis, nowMillis);
@@ -424,6 +432,15 @@ public final class Recording {
   /** The cluster's time, as last heard. */
   public synchronized long millis() {
     return millis;
+  }
+
+  /** The latest that it has ever been. The cluster's mark of the archive only rises too. */
+  public synchronized long latestMillis() {
+    return Math.max(latestMillis, millis);
+  }
+
+  Path path() {
+    return folder.path();
   }
 
   /** Whether that has gone back since the last start, so that some times name two moments. */

@@ -1,6 +1,5 @@
 package dev.ratchet.archive.follow;
 
-import dev.ratchet.archive.wire.Heads;
 import dev.ratchet.archive.wire.Presence;
 import dev.ratchet.replication.join.Testimony;
 import dev.ratchet.replication.ledger.Timeline;
@@ -26,23 +25,17 @@ public final class Witness {
 
   private final Servers servers;
   private final Recording recording;
-
-  /** What each server has held while it served, by its URL, since the archive last began anew. */
-  private final Map<String, Heads> shown = new HashMap<>();
-
-  private long line;
+  private final HeldBefore heldBefore;
 
   public Witness(Servers servers, Recording recording) {
     this.servers = servers;
     this.recording = recording;
+    heldBefore = new HeldBefore(recording);
   }
 
   /** Asks those servers, and all that they name. Returns whether it told any of a loss. */
   public boolean turn(Collection<String> urls) {
-    if (line != recording.line()) {
-      line = recording.line();
-      shown.clear();
-    }
+    heldBefore.followLine();
     List<Position> heads = recording.heads();
     Map<String, Presence> present = new HashMap<>();
     Set<String> asked = new HashSet<>();
@@ -58,11 +51,10 @@ public final class Witness {
     present.forEach((url, each) -> {
       if (each.holding().serves()) {
         Set<Position> lacking = new HashSet<>(each.holding().lacking());
-        shown
-            .computeIfAbsent(url, _ -> new Heads(List.of()))
-            .raise(heads.stream().filter(head -> !lacking.contains(head)).toList());
+        heldBefore.note(url, heads.stream().filter(head -> !lacking.contains(head)).toList());
       }
     });
+    heldBefore.saveIfDue();
     return present.values().stream().anyMatch(each -> each.holding().waits()) && testify(present);
   }
 
@@ -72,10 +64,10 @@ public final class Witness {
         recording.started() instanceof Recording.Started last
             ? last.start().timeline()
             : new Timeline(0, 0);
-    long millis = recording.millis();
+    long millis = recording.latestMillis();
     List<Position> heads = recording.heads();
     Map<String, List<Position>> held = new HashMap<>();
-    first.keySet().forEach(url -> held.put(url, heldBefore(url)));
+    first.keySet().forEach(url -> held.put(url, heldBefore.of(url)));
     // All get one question, so that what they lack can be compared.
     List<Position> asked =
         Stream.concat(heads.stream(), held.values().stream().flatMap(List::stream))
@@ -95,14 +87,6 @@ public final class Witness {
     });
     return callEach(words.keySet(), url -> tell(url, Objects.requireNonNull(words.get(url))))
         .containsValue(true);
-  }
-
-  private List<Position> heldBefore(String url) {
-    Heads held = new Heads(recording.common());
-    if (shown.get(url) instanceof Heads own) {
-      held.raise(own.all());
-    }
-    return held.all();
   }
 
   private boolean tell(String url, Testimony testimony) throws IOException {
