@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 describes the code as it was then, and its figures are of that time. The [manual](../README.md#manual) describes today's product.
 
 [The bug notes](bugs/README.md) have a page for each bug: who found it, how it showed, its cause, the fix and the test.
-Release 0.1.0 is commit `00a0859`, 0.2.0 is `cc4b563`, 0.3.0 is `2e25cff`, 0.4.0 is `f2036d9`, 0.5.0 is `6a917e87`, 0.6.0 is `c6c84ed5`, and 0.7.0 is `0f2e2250`.
+Release 0.1.0 is commit `00a0859`, 0.2.0 is `cc4b563`, 0.3.0 is `2e25cff`, 0.4.0 is `f2036d9`, 0.5.0 is `6a917e87`, 0.6.0 is `c6c84ed5`, 0.7.0 is `0f2e2250`, and 0.8.0 is `4d9e2021`.
 
 To learn why the protocol is as it is, read the first two entries, and then those on [members](site-members-and-rounds.md), [the gate](gate-asks-the-site.md) and [saving alone](saving-alone.md).
 
@@ -73,6 +73,8 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Writes during a heal](writes-during-a-heal.md)
 - [What a round waits for](what-a-round-waits-for.md). Partly replaced by [leases-and-links-on-noisy-hosts](leases-and-links-on-noisy-hosts.md).
 - [The archive as a witness](archive-as-witness.md)
+- [A moment from its changes](a-moment-from-its-changes.md)
+- [One rule for every way of going back](going-back.md)
 
 ## Rejoining and catching up
 
@@ -139,6 +141,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Remembering the numbers of deleted entries](numbers-of-deleted-entries.md)
 - [One route for writes](one-route-for-writes.md)
 - [One order of writes](one-order-of-writes.md)
+- [Waiting for a slow site](waiting-for-a-slow-site.md)
 - [A write's way through a large site](a-writes-way.md)
 - [Spending less on each change and request](spending-less-on-a-change.md)
 - [Which collector a server runs](which-collector.md)
@@ -207,6 +210,8 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Fair shares of connections](fair-shares-of-connections.md)
 - [Feeding accounts that time closes](feeding-accounts-that-time-closes.md)
 - [Numbers that mean one change on every server](numbering-the-changes.md)
+- [A record says what a search would say](views-in-the-change-log.md)
+- [A full read is later than its number](a-full-read-is-later-than-its-number.md)
 - [When the change log stops a reader](stopping-a-reader.md)
 - [What a server spends beyond its cache](reads-beyond-the-cache.md)
 
@@ -251,6 +256,7 @@ commit the loser too, remove it in the next commit, and name that commit's subje
 - [Revocation lists, authorities and keytabs](certificates-and-keytabs.md)
 - [One count of guesses, with the read-only servers](guesses-at-read-only-servers.md)
 - [Commands that act as a person](commands-as-people.md)
+- [One gate for hidden values and audit lines](one-gate-for-hidden-values.md)
 - [The audit of reads](audited-reads.md)
 - [An encrypted volume](encrypted-volume.md)
 
