@@ -139,22 +139,22 @@ public final class AdminSessions {
   }
 
   /**
-   * The name as a simple bind takes it, or else as a uid, or else as a sAMAccountName. If nobody
-   * has the name admin, that stands for cn=admin.
+   * The name as a simple bind takes it, or else as a uid, or else as a sAMAccountName. The name
+   * admin stands for cn=admin, whoever else has it.
    */
   static String bindName(String typed, Directory directory) {
     if (Dn.parseOrNull(typed) != null) {
       return typed;
     }
     String name = typed.strip();
+    if (name.equals("admin")) {
+      return new Configuration(directory).rootDn().toString();
+    }
     return Stream.of(
             name, AccountName.asBindName(name), Domain.shortName(directory.base()) + "\\" + name)
         .filter(each -> new BindName(each, directory).account() != null)
         .findFirst()
-        .orElse(
-            name.equals("admin")
-                ? new Configuration(directory).rootDn().toString()
-                : AccountName.asBindName(name));
+        .orElse(AccountName.asBindName(name));
   }
 
   /** The session rests on the first kind of roles that the account has. */

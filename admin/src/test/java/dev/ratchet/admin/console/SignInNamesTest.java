@@ -33,10 +33,11 @@ class SignInNamesTest extends TwoStores {
   }
 
   @Test
-  void adminIsTheAdministratorUnlessAnAccountHasThatName() {
+  void adminIsTheAdministratorThoughAnAccountHasThatName() {
     assertThat(account("admin")).isEqualTo(WritableStore.ADMIN);
     east.save(modify(ANN, "add: uid|uid: admin"));
-    assertThat(account("admin")).isEqualTo(ANN);
+    assertThat(account("admin")).isEqualTo(WritableStore.ADMIN);
+    assertThat(account("u:admin")).isEqualTo(ANN);
   }
 
   private String account(String typed) {
