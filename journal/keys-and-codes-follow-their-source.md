@@ -33,7 +33,7 @@ Ratchet cannot tell whether an NT hash belongs to a hashed password. Some tools 
 A key that follows its connection's hashed password belongs to that. Any other waits for that connection's next password, and is then written again with it. A half waits for a minute, which also bounds the memory.
 Whatever is in doubt is removed, which stops wifi until the next change and lets nobody in. So it goes where the two requests reach the writer by different ways: through a read-only server, or when only one is conditional.
 
-What remains: a connection writes a key for the present password with no hashed password before it, and resets that account by a hash within the minute. No server can tell that from a tool that sends the key first. So [such a reset is now refused](bugs/nt-hash-outlives-a-hashed-reset.md).
+What remains: a connection writes a key for the present password with no hashed password before it, and resets that account by a hash within the minute. No server can tell that from a tool that sends the key first.
 
 ## The NT hashes of those who hold a role
 

@@ -2,11 +2,17 @@
 
 **Found by** a model that read the journal.
 
-A connection wrote the present password's NT hash, and within a minute reset the account by a hashed password. The old password still opened the wifi.
+**How it shows.** A connection writes the present password's NT hash, and within a minute resets the account by a hashed password. The old password still opens the wifi.
 
-**Cause.** The server took the two writes for the halves of one change. [Nothing can tell them from that](../keys-and-codes-follow-their-source.md).
+**Cause.** The server takes the two writes for the halves of one change. [Nothing can tell them from that](../keys-and-codes-follow-their-source.md).
 
-**Fix.** The reset is refused with 53, unless it replaces or deletes the key itself. So no reset keeps a key that is not in its own request.
-Removing the key silently was the other option, but 0.6.0 did that, and it erased the good keys of tools that send them first. Such a tool now gets an error, and must send both in one request, or the key second.
+**Open.** Both ways to end it were built, and each was worse.
 
-**Test.** `ServiceKeysTest.noHashOutlivesAReset`.
+| Way | What happened |
+|---|---|
+| Remove the key, as 0.6.0 did | It erased the good keys of tools that send them first. |
+| Refuse the reset with 53, unless it replaces the key itself (23939344b) | A tester ran Debian's `smbldap-passwd`, which sends the key first. It could no longer change any password, and left the old password beside the new one's NT hash. The change was undone. |
+
+**Not tried.** Count a key as the first half only if its write changed the stored key.
+
+**Test.** `ServiceKeysTest.theOldPasswordsHashStillOutlivesAResetThatFollowsIt`, which holds while the bug does.

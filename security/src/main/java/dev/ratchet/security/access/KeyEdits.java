@@ -1,23 +1,22 @@
 package dev.ratchet.security.access;
 
-import com.unboundid.ldap.sdk.ResultCode;
 import dev.ratchet.directory.entry.Entry;
-import dev.ratchet.model.Lists;
 import dev.ratchet.schema.Attr;
 import dev.ratchet.security.policy.Caller;
 import dev.ratchet.security.policy.SentKeys.Unpaired;
 import dev.ratchet.security.signin.ServiceKeys;
 import dev.ratchet.write.request.Mod;
-import dev.ratchet.write.request.Refusal;
-import java.util.HashSet;
+import dev.ratchet.write.request.ValueList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps an account's {@link ServiceKeys} with its newest password, through one client's modify. */
 final class KeyEdits {
-  private static final Unpaired AWAITING_ALL = new Unpaired(Set.of(), Set.copyOf(ServiceKeys.ALL));
+  private static final Unpaired AWAITING_ALL = new Unpaired(Map.of(), Set.copyOf(ServiceKeys.ALL));
 
   private final Caller caller;
   private volatile ServiceKeys derived = ServiceKeys.NONE;
@@ -35,35 +34,27 @@ final class KeyEdits {
 
   /** For a modify that writes no password. */
   void noteKeys(Entry account, List<Mod> mods, long now) {
-    Set<String> keys = keysIn(mods);
+    Map<String, List<byte[]>> keys = keysIn(mods);
     if (!keys.isEmpty()) {
       caller.sentKeys().put(account.id(), before(account, now).with(keys), now);
     }
   }
 
   /** What a modify of the passwords has to write beside them. */
-  List<Mod> beside(PasswordEffect effect, ServiceKeys.Written write, PasswordBookkeeping records)
-      throws Refusal {
+  List<Mod> beside(PasswordEffect effect, ServiceKeys.Written write, PasswordBookkeeping records) {
     Entry account = Objects.requireNonNull(write.current());
     if (effect.keepsNewest(account)) {
       return ServiceKeys.restated(write);
     }
-    boolean hashed = !effect.fresh().isEmpty() && derived.ntHash().isEmpty();
-    if (hashed) {
-      // Keeping such a key may keep the old password working, and removing it may lose the new.
-      for (String key : before(account, records.sentAt()).ahead()) {
-        Attr attr = account.schema().attr(key);
-        if (account.has(attr) && !Lists.any(write.given(), mod -> mod.attr().equals(attr))) {
-          throw Refusal.of(
-              ResultCode.UNWILLING_TO_PERFORM,
-              "the %s that you have just written may be the old password's; replace or delete it in this request too"
-                  .formatted(key));
-        }
-      }
-    }
-    boolean awaitsKeys = hashed && keysIn(write.given()).isEmpty();
+    boolean sets = !effect.fresh().isEmpty();
+    Map<String, List<byte[]>> ahead = sets ? before(account, records.sentAt()).ahead() : Map.of();
+    boolean awaitsKeys =
+        sets && derived.ntHash().isEmpty() && ahead.isEmpty() && keysIn(write.given()).isEmpty();
     caller.sentKeys().put(account.id(), awaitsKeys ? AWAITING_ALL : Unpaired.NONE, records.now());
-    return derived.mods(write, records.now(), _ -> false);
+    return derived.mods(
+        write,
+        records.now(),
+        name -> ahead.get(name) instanceof List<byte[]> keys && holdsOnly(account, name, keys));
   }
 
   private Unpaired before(Entry account, long millis) {
@@ -75,15 +66,21 @@ final class KeyEdits {
     return known;
   }
 
-  /** The attributes to which the modify gives keys. */
-  private static Set<String> keysIn(List<Mod> mods) {
-    Set<String> keys = new HashSet<>();
+  /** Someone else may have replaced the key since, or its write may have failed. */
+  private static boolean holdsOnly(Entry account, String name, List<byte[]> keys) {
+    Attr attr = account.schema().attr(name);
+    return account.values(attr).stream().allMatch(key -> ValueList.indexOf(attr, keys, key) >= 0);
+  }
+
+  /** The keys that the modify gives, by attribute. */
+  private static Map<String, List<byte[]>> keysIn(List<Mod> mods) {
+    Map<String, List<byte[]>> keys = new HashMap<>();
     for (Mod mod : mods) {
       for (String name : ServiceKeys.ALL) {
         if (name.equalsIgnoreCase(mod.attr().name())
             && mod.kind() != Mod.Kind.DELETE
             && !mod.values().isEmpty()) {
-          keys.add(name);
+          keys.put(name, mod.values());
         }
       }
     }

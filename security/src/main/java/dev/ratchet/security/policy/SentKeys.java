@@ -1,8 +1,11 @@
 package dev.ratchet.security.policy;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 
@@ -18,19 +21,19 @@ public final class SentKeys {
   /**
    * The halves of one account's change that wait for their other half.
    *
-   * @param ahead the attributes whose keys have come
+   * @param ahead the keys that have come, by attribute
    * @param owed the attributes whose next key belongs to the password that has come
    */
-  public record Unpaired(Set<String> ahead, Set<String> owed) {
-    public static final Unpaired NONE = new Unpaired(Set.of(), Set.of());
+  public record Unpaired(Map<String, List<byte[]>> ahead, Set<String> owed) {
+    public static final Unpaired NONE = new Unpaired(Map.of(), Set.of());
 
     /** After a write of these keys and of no password. */
-    public Unpaired with(Set<String> keys) {
-      Set<String> early = new HashSet<>(ahead);
-      early.addAll(keys);
-      early.removeAll(owed);
+    public Unpaired with(Map<String, List<byte[]>> keys) {
+      Map<String, List<byte[]>> early = new HashMap<>(ahead);
+      early.putAll(keys);
+      early.keySet().removeAll(owed);
       Set<String> left = new HashSet<>(owed);
-      left.removeAll(keys);
+      left.removeAll(keys.keySet());
       return new Unpaired(early, left);
     }
   }
