@@ -118,14 +118,18 @@ public record BoundUrls(EntryFinder lookup) {
     return parts.forms.isEmpty() && url.equals(parts.url) ? stored : url.getBytes(UTF_8);
   }
 
-  /** The entries, live or deleted, that the names in a stored value stand for. */
-  public LongStream entriesIn(byte[] stored) {
+  /** The stored form of each name in a stored value. */
+  public List<byte[]> formsIn(byte[] stored) {
     Parts parts = Parts.of(stored);
-    NameResolver resolver = new NameResolver(lookup);
     Set<Dn> names = new LinkedHashSet<>();
-    addNames(parts.url.getBytes(UTF_8), resolver.schema(), names);
-    return names.stream()
-        .mapToLong(dn -> resolver.idOf(parts.form(dn)))
+    addNames(parts.url.getBytes(UTF_8), lookup.published().catalog().schema(), names);
+    return names.stream().map(parts::form).toList();
+  }
+
+  /** The entries, live or deleted, that they stand for. */
+  public LongStream entriesIn(byte[] stored) {
+    return formsIn(stored).stream()
+        .mapToLong(new NameResolver(lookup)::idOf)
         .filter(id -> id != EntryId.NONE);
   }
 

@@ -80,7 +80,23 @@ public final class Members {
   /** The entries that the group keeps as names, including those that an undelete would show. */
   public static List<Long> namedEvenIfDeleted(
       PublishedState published, Entry group, MemberKind kind) {
-    return new StoredTexts(new EntryFinder(published)).entries(group.id(), kind);
+    NameResolver resolver = new NameResolver(new EntryFinder(published));
+    return textsEvenIfDeleted(published, group.id(), kind).stream()
+        .map(text -> resolver.idOf(UidValue.nameIn(kind, text)))
+        .toList();
+  }
+
+  /** The stored forms of those names. */
+  public static List<byte[]> textsEvenIfDeleted(
+      PublishedState published, long group, MemberKind kind) {
+    return new StoredTexts(new EntryFinder(published)).values(group, kind);
+  }
+
+  /** The stored forms of the live values that the group keeps as names within those spans. */
+  public static List<byte[]> textsWithin(
+      PublishedState published, long group, MemberKind kind, NameSpans spans) {
+    return new Members(new EntryFinder(published))
+        .textsIn(group, kind, spans, _ -> true).stream().map(Edit.MemberName::value).toList();
   }
 
   /** Up to {@code max} live values, as the edits that would add them. */

@@ -74,9 +74,9 @@ final class StoredTexts {
         (key, stored) -> visitor.test(current(group, kind, key, NamedMember.decode(stored))));
   }
 
-  /** The entries, live or deleted, of those of a group's texts that no client has removed. */
-  List<Long> entries(long group, MemberKind kind) {
-    List<Long> ids = new ArrayList<>(0);
+  /** The stored forms of those of a group's texts that no client has removed. */
+  List<byte[]> values(long group, MemberKind kind) {
+    List<byte[]> values = new ArrayList<>(0);
     scan(
         lookup,
         group,
@@ -85,11 +85,9 @@ final class StoredTexts {
         null,
         (key, stored) -> {
           NamedMember member = NamedMember.decode(stored);
-          return !member.present()
-              || isVacated(key, member)
-              || ids.add(resolver.idOf(UidValue.nameIn(kind, member.value())));
+          return !member.present() || isVacated(key, member) || values.add(member.value());
         });
-    return ids;
+    return values;
   }
 
   void shown(long group, MemberKind kind, Predicate<MemberText> visitor) {

@@ -1,5 +1,21 @@
 package dev.ratchet.reconcile.undo;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.function.LongConsumer;
+import java.util.Set;
+import java.util.Objects;
+import java.util.HashSet;
+import java.util.Arrays;
+import java.util.ArrayList;
+import dev.ratchet.schema.Filter;
+import dev.ratchet.directory.search.Scope;
+import dev.ratchet.directory.search.Cursor;
+import dev.ratchet.directory.search.Access;
+import dev.ratchet.directory.entry.UidValue;
+import dev.ratchet.directory.entry.NameResolver;
+import dev.ratchet.directory.entry.Members;
+import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;
@@ -18,8 +34,9 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
- * A replace of members leaves those alone that are deleted. If only a void change had deleted one,
- * the replace would have taken it out. Safe for any thread, once all deletes are noted.
+ * A replace of members leaves those alone that are deleted, and the removal of a DN those that no
+ * longer have it. If only a void change had put one out of reach, it would have been taken out. Safe
+ * for any thread, once all void events are noted.
  */
 final class AbsentMembers {
   /**
@@ -34,7 +51,10 @@ final class AbsentMembers {
   private final VoidChanges voids;
 
   /** By group, the entries with a void delete that it has or may have had as members. */
-  private final Map<Long, Ids> byGroup = new HashMap<>();
+  private final Map<Long, Ids> deleted = new HashMap<>();
+
+  /** The same for those with a void rename, or below one. */
+  private final Map<Long, Ids> renamed = new HashMap<>();
 
   AbsentMembers(Directory directory, History history, VoidChanges voids) {
     this.directory = directory;
@@ -42,17 +62,32 @@ final class AbsentMembers {
     this.voids = voids;
   }
 
-  static boolean isReplace(ValueChange change) {
-    return change.form() != Form.EDITED
-        && MemberKind.of(change.attribute()) instanceof MemberKind kind
-        && kind.namesEntries();
+  static boolean takesOut(ValueChange change) {
+    return MemberKind.of(change.attribute()) instanceof MemberKind kind
+        && kind.namesEntries()
+        && (change.form() != Form.EDITED
+            || !change.before().isEmpty()
+            || !change.removedAgain().isEmpty());
   }
 
-  /** Returns the entry's groups that are live or in the bin. */
-  long[] noteVoidDelete(long id) {
-    if (!(Subject.evenIfDeleted(directory, id) instanceof Entry member)) {
-      return new long[0];
+  /** Gives the groups, live or in the bin, of the entries whose DNs the event has ended. */
+  void noteVoid(Event event, LongConsumer groups) {
+    boolean isRename = event.kind() == Event.Kind.RENAME;
+    if (isRename && directory.get(event.entry()) instanceof Entry top && top.hasChildren()) {
+      Cursor all = directory.search(top, Scope.SUBTREE, Filter.Constant.TRUE, Access.ALL);
+      while (!all.done()) {
+        if (all.next() instanceof Entry member) {
+          note(member, renamed, groups);
+        }
+      }
+    } else if ((isRename || event.kind() == Event.Kind.DELETE)
+        && Subject.evenIfDeleted(directory, event.entry()) instanceof Entry member) {
+      note(member, isRename ? renamed : deleted, groups);
     }
+  }
+
+  private void note(Entry member, Map<Long, Ids> byGroup, LongConsumer groups) {
+    long id = member.id();
     Ids found = new Ids();
     member.state().links().forEach(link -> found.add(link.group()));
     if (directory.published().anyDanglingName()) {
@@ -62,26 +97,97 @@ final class AbsentMembers {
               .addFormer(id);
       MemberKind.OF_ENTRIES.forEach(kind -> texts.collect(kind, found, Integer.MAX_VALUE));
     }
-    long[] groups =
-        LongStream.of(found.sorted())
-            .distinct()
-            .filter(it -> directory.get(it) != null || Tombstone.of(directory, it) != null)
-            .toArray();
-    for (long group : groups) {
-      byGroup.computeIfAbsent(group, _ -> new Ids()).add(id);
+    for (long group : found.sorted()) {
+      if (directory.get(group) != null || Tombstone.of(directory, group) != null) {
+        byGroup.computeIfAbsent(group, _ -> new Ids()).add(id);
+        groups.accept(group);
+      }
     }
-    return groups;
   }
 
-  /** Gives, for each replace of the group's members, those whom a void delete may have hidden. */
+  /** Gives, for each word that {@link #takesOut} members, those that it may have missed. */
   Function<Word, List<byte[]>> of(long group) {
-    Map<Long, List<Turn>> lives = new HashMap<>();
-    long[] members = byGroup.get(group) instanceof Ids ids ? ids.toArray() : new long[0];
-    return replace ->
-        LongStream.of(members)
-            .filter(id -> isHidden(lives.computeIfAbsent(id, this::lifeOf), replace))
-            .mapToObj(id -> BoundName.of(id).bytes())
-            .toList();
+    return deleted.containsKey(group) || renamed.containsKey(group)
+        ? new InGroup(group)::missedBy
+        : _ -> List.of();
+  }
+
+  private final class InGroup {
+    private final long group;
+    private final Map<Long, List<Turn>> lives = new HashMap<>();
+    private final PastNames names = new PastNames(directory, history, voids);
+    private final Map<String, Set<Long>> byRdn = new HashMap<>();
+
+    InGroup(long group) {
+      this.group = group;
+    }
+
+    private LongStream membersIn(Map<Long, Ids> byGroup) {
+      return byGroup.get(group) instanceof Ids ids ? LongStream.of(ids.toArray()) : LongStream.empty();
+    }
+
+    private List<Turn> life(long id) {
+      return lives.computeIfAbsent(id, AbsentMembers.this::lifeOf);
+    }
+
+    List<byte[]> missedBy(Word word) {
+      ValueChange change = word.change();
+      MemberKind kind = Objects.requireNonNull(MemberKind.of(change.attribute()));
+      long millis = word.event().stamp().timeMillis();
+      if (change.form() != Form.EDITED) {
+        return hiddenFrom(word, kind);
+      } else if (word.event().author().isServer()
+          || word.isOfUndo()
+          || voids.inForce().stream().allMatch(span -> millis < span.sinceMillis())) {
+        return List.of();
+      }
+      return Stream.concat(change.before().stream(), change.removedAgain().stream())
+          .flatMap(value -> meantBy(value, kind, millis))
+          .toList();
+    }
+
+    private List<byte[]> hiddenFrom(Word replace, MemberKind kind) {
+      Set<Long> hidden =
+          membersIn(deleted).filter(id -> isHidden(life(id), replace)).boxed().collect(Collectors.toSet());
+      List<byte[]> values = new ArrayList<>();
+      hidden.forEach(id -> values.add(BoundName.of(id).bytes()));
+      if (!hidden.isEmpty() && kind == MemberKind.UNIQUE_MEMBER) {
+        NameResolver resolver = new NameResolver(new EntryFinder(directory.published()));
+        for (byte[] text : Members.textsEvenIfDeleted(directory.published(), group, kind)) {
+          if (UidValue.of(kind, text) instanceof UidValue parts
+              && hidden.contains(resolver.idOf(parts.name()))) {
+            values.add(text);
+          }
+        }
+      }
+      return values;
+    }
+
+    /** The other values that the same DN and UID would have stood for. */
+    private Stream<byte[]> meantBy(byte[] removed, MemberKind kind, long millis) {
+      if (byRdn.isEmpty()) {
+        LongStream.concat(membersIn(deleted), membersIn(renamed))
+            .forEach(id -> names.rdnsOf(id).forEach(rdn -> byRdn.computeIfAbsent(rdn, _ -> new HashSet<>(1)).add(id)));
+      }
+      byte[] name = UidValue.nameIn(kind, removed);
+      List<String> dn = names.asWritten(name, millis);
+      return dn.stream()
+          .limit(1)
+          .flatMap(rdn -> byRdn.getOrDefault(rdn, Set.of()).stream())
+          .filter(id -> dn.equals(names.withoutVoidChanges(id, millis)))
+          .filter(id -> !wouldBeDeleted(life(id), millis))
+          .map(id -> BoundName.of(id).bytes())
+          .filter(meant -> !Arrays.equals(meant, name))
+          .map(meant -> UidValue.of(kind, removed) instanceof UidValue parts ? parts.withUid(meant) : meant);
+    }
+  }
+
+  private static boolean wouldBeDeleted(List<Turn> life, long millis) {
+    boolean isDeleted = false;
+    for (Turn turn : life) {
+      isDeleted = turn.isVoid || turn.millis > millis ? isDeleted : turn.isDelete;
+    }
+    return isDeleted;
   }
 
   private List<Turn> lifeOf(long id) {
@@ -106,16 +212,14 @@ final class AbsentMembers {
    */
   private static boolean isHidden(List<Turn> life, Word replace) {
     long millis = replace.event().stamp().timeMillis();
-    boolean wouldBeDeleted = false;
     boolean isHidden = false;
     for (Turn turn : life) {
       if (turn.millis <= millis) {
-        wouldBeDeleted = turn.isVoid ? wouldBeDeleted : turn.isDelete;
         isHidden = turn.isDelete;
       } else if (turn.isDelete && replace.change().form() == Form.REPLACED) {
         isHidden |= turn.spanMillis <= millis;
       }
     }
-    return isHidden && !wouldBeDeleted;
+    return isHidden && !wouldBeDeleted(life, millis);
   }
 }

@@ -49,6 +49,9 @@ final class AttributePast {
   /** Whether a replace that counts has removed values that the history does not list. */
   private boolean isWiped;
 
+  /** The members that a replace has missed, with whichever UIDs they had. */
+  private final Set<Long> missed = new HashSet<>(0);
+
   /** Whether the undo bears on any of the void changes so far. */
   private boolean hasBegun;
 
@@ -105,7 +108,7 @@ final class AttributePast {
       noteOrder(word, isStale(change, said));
       said.forEach((meaning, one) -> {
         boolean found = one.found != null;
-        cells.computeIfAbsent(meaning, _ -> new Cell(meaning, one.value, found, found && !isWiped));
+        cells.computeIfAbsent(meaning, _ -> new Cell(meaning, one.value, found, found && !wouldBeGone(one.value)));
       });
       if (meanings.hasStoredForms() && change.form() != Form.SECRET) {
         noteForms(change);
@@ -119,6 +122,10 @@ final class AttributePast {
         byValid(word, said);
       }
     }
+  }
+
+  private boolean wouldBeGone(byte[] value) {
+    return isWiped || (!missed.isEmpty() && meanings.entriesIn(value).anyMatch(missed::contains));
   }
 
   private void noteForms(ValueChange change) {
@@ -272,11 +279,15 @@ final class AttributePast {
       }
     }
     for (byte[] member :
-        AbsentMembers.isReplace(change) ? surroundings.absent().apply(word) : List.<byte[]>of()) {
-      if (meanings.of(member) instanceof Object meaning && !said.containsKey(meaning)) {
+        AbsentMembers.takesOut(change) ? surroundings.absent().apply(word) : List.<byte[]>of()) {
+      Object meaning = meanings.of(member);
+      if (!(said.get(meaning) instanceof Said one) || (one.found == null && one.left == null)) {
         cells
             .computeIfAbsent(meaning, _ -> new Cell(meaning, member, true, true))
             .missedBy(word.event().stamp());
+        if (change.form() != Form.EDITED) {
+          meanings.entriesIn(member).forEach(missed::add);
+        }
       }
     }
     followName(word);

@@ -163,7 +163,7 @@ public final class AuthorUndo {
         LongStream.of(run.scope().entries())
             .filter(id -> id != EntryId.SCHEMA && isDue.test(id) && places.isOpen(id))
             .toArray();
-    LongPredicate isFirst = run.scope()::isGroupOfDeleted;
+    LongPredicate isFirst = run.scope()::isGroupOfAbsent;
     report.inWaves(
         "Gone through the values of",
         LongStream.concat(
@@ -198,9 +198,9 @@ public final class AuthorUndo {
         && !event.author().isServer()
         && !UndoSpan.isOfUndo(event)
         && (run.written().contains(event.entry())
-            || (run.scope().isGroupOfDeleted(event.entry())
+            || (run.scope().isGroupOfAbsent(event.entry())
                 && !run.written().isEmpty()
-                && event.values().stream().anyMatch(AbsentMembers::isReplace)));
+                && event.values().stream().anyMatch(AbsentMembers::takesOut)));
   }
 
   /** Those whose values it has found to bear on its work so far. For the thread of the run. */

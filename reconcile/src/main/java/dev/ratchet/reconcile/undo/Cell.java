@@ -37,7 +37,7 @@ final class Cell {
   /** Whether it was the notice that a membership has ended. */
   boolean isByEnd;
 
-  /** Whether a replace would have taken it out, but for a void delete of its entry. */
+  /** Whether a change would have taken it out, but for a void delete or rename of its entry. */
   boolean isMissed;
 
   /** The highest version of those changes. */
@@ -80,12 +80,12 @@ final class Cell {
     removal = removal == null && !present ? stamp : removal;
   }
 
-  void missedBy(Stamp replace) {
+  void missedBy(Stamp change) {
     isWanted = false;
     isDue = true;
     isSet = true;
     isMissed = true;
-    voidVersion = Math.max(voidVersion, replace.version());
+    voidVersion = Math.max(voidVersion, change.version());
   }
 
   /** Null for a removal. */

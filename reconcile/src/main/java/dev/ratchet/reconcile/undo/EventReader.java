@@ -208,10 +208,10 @@ final class EventReader {
         event -> visitor.accept(withPresentNames(event, schema)));
   }
 
-  /** Whether it may end otherwise although it counts: by the undo of an undo, or as a replace. */
+  /** Whether it may end otherwise although it counts: by the undo of an undo, or as a removal. */
   private boolean mayTurn(Event event) {
     return event.stamp().timeMillis() >= sinceMillis
-        && (voids.wasEverVoid(event) || event.values().stream().anyMatch(AbsentMembers::isReplace));
+        && (voids.wasEverVoid(event) || event.values().stream().anyMatch(AbsentMembers::takesOut));
   }
 
   private static long sizeOf(Event event, ToLongFunction<byte[]> sizeOfValue) {

@@ -1,5 +1,6 @@
 package dev.ratchet.reconcile.undo;
 
+import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.EntryFinder;
@@ -45,6 +46,16 @@ record Meanings(AttributeType type, Directory directory, EventText text) {
     return isUrl()
         ? new BoundUrls(new EntryFinder(directory.published())).entriesIn(stored)
         : LongStream.of(text.entryIn(type, stored)).filter(id -> id != EntryId.NONE);
+  }
+
+  /** The stored form of each DN in it, for an attribute that {@link #hasStoredForms}. */
+  List<byte[]> namesIn(byte[] stored) {
+    return isUrl()
+        ? new BoundUrls(new EntryFinder(directory.published())).formsIn(stored)
+        : List.of(
+            MemberKind.of(type.name()) instanceof MemberKind kind
+                ? UidValue.nameIn(kind, stored)
+                : stored);
   }
 
   /** Whether one spelling may be stored in several forms. */

@@ -2,6 +2,7 @@ package dev.ratchet.reconcile.undo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.stream.Collectors;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.Members;
@@ -45,7 +46,7 @@ final class MemberUndo {
   private final Attr attr;
   private final AttributePast past;
   private final EventText text;
-  private @Nullable Set<Long> texts;
+  private @Nullable Set<Object> texts;
 
   private MemberUndo(
       Subject subject,
@@ -201,8 +202,10 @@ final class MemberUndo {
       // It has no link, and its stored form has the name that its entry had then.
       byte[] shown = text.shown(attr.type(), cell.value);
       return new Held(
-          group.hasValue(
-              new Filter.Equal(attr, shown, attr.type().normalize(shown), Dn.parseOrNull(shown))),
+          cell.isMissed
+              ? texts().contains(cell.meaning)
+              : group.hasValue(
+                  new Filter.Equal(attr, shown, attr.type().normalize(shown), Dn.parseOrNull(shown))),
           false,
           false,
           cell.voidVersion);
@@ -224,7 +227,7 @@ final class MemberUndo {
     }
     if (cell.isMissed) {
       // It may be kept as a text that no event shows.
-      isThere |= texts().contains(id);
+      isThere |= texts().contains(cell.meaning);
       version = Math.max(version, cell.voidVersion);
     }
     if (cell.isByEnd && directory.get(id) instanceof Entry live) {
@@ -235,9 +238,10 @@ final class MemberUndo {
     return new Held(isThere, isLinked, link != null, version);
   }
 
-  private Set<Long> texts() {
+  private Set<Object> texts() {
     if (texts == null) {
-      texts = Set.copyOf(Members.namedEvenIfDeleted(run.directory().published(), group, kind));
+      texts = Members.textsEvenIfDeleted(run.directory().published(), group.id(), kind).stream()
+ .map(past.meanings()::of).collect(Collectors.toSet());
     }
     return texts;
   }

@@ -2,6 +2,10 @@ package dev.ratchet.reconcile.undo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.ratchet.state.change.EntryId;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;
@@ -17,11 +21,9 @@ import dev.ratchet.directory.search.Cursor;
 import dev.ratchet.directory.search.Scope;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.history.Event;
-import dev.ratchet.history.EventText;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Attr;
-import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
@@ -29,7 +31,6 @@ import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Name;
 import dev.ratchet.store.Ids;
 import dev.ratchet.write.request.JointPart;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,7 +40,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -55,10 +55,15 @@ final class TakenNames {
   private final Directory directory;
   private final PublishedState published;
   private final FormerNames formerNames;
-  private final EventText text;
 
-  /** Those that void changes wrote before their entries had the names. They go with the undo. */
-  private final Set<Reference> voidValues = new HashSet<>();
+  /** The first void change to write a reference, and the forms in which it found that. */
+  private record FirstWrite(Stamp stamp, List<byte[]> found) {}
+
+  /** Those that void changes wrote while they were kept as names. */
+  private final Map<Reference, FirstWrite> voidValues = new HashMap<>();
+
+  /** By entry, the dynamic groups whose URLs name it. Null until it is needed. */
+  private @Nullable Map<Long, Ids> urlHolders;
 
   /** The void claims of the names that are in conflict. */
   private final Map<Name, List<Stamp>> contested = new HashMap<>();
@@ -67,21 +72,33 @@ final class TakenNames {
     this.directory = directory;
     published = directory.published();
     formerNames = new FormerNames(published.store());
-    text = new EventText(directory);
   }
 
   void noteValues(Event event) {
-    for (ValueChange change : event.values()) {
-      AttributeType type = directory.schema().attr(change.attribute()).type();
-      if (type.holdsNames() && !UndoSpan.isOfUndo(event)) {
-        Set<ByteBuffer> found =
-            change.before().stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
-        change.after().stream()
-            .filter(value -> !BoundName.isEntry(value) && !found.contains(ByteBuffer.wrap(value)))
-            .forEach(
-                value -> voidValues.add(new Reference(event.entry(), text.entryIn(type, value))));
+    Map<Reference, List<byte[]>> written = new HashMap<>(0);
+    NameResolver resolver = new NameResolver(new EntryFinder(published));
+    for (ValueChange change : UndoSpan.isOfUndo(event) ? List.<ValueChange>of() : event.values()) {
+      Meanings meanings = new Meanings(directory.schema().attr(change.attribute()).type(), directory);
+      BiConsumer<List<byte[]>, Boolean> note =
+          (values, isFound) ->
+              values.stream()
+                  .flatMap(value -> meanings.namesIn(value).stream())
+                  .filter(form -> !BoundName.isEntry(form))
+                  .forEach(form ->
+                      written
+                          .computeIfAbsent(new Reference(event.entry(), resolver.idOf(form)), _ -> new ArrayList<>(0))
+                          .addAll(isFound ? List.of(form) : List.of()));
+      if (meanings.hasStoredForms()) {
+        note.accept(change.before(), true);
+        note.accept(change.addedAgain(), true);
+        note.accept(change.after(), false);
       }
     }
+    written.forEach((reference, found) ->
+        voidValues.merge(
+            reference,
+            new FirstWrite(event.stamp(), found),
+            (one, other) -> one.stamp.beats(other.stamp) ? other : one));
   }
 
   void noteClaim(Event event) {
@@ -133,11 +150,15 @@ final class TakenNames {
           && !UndoSpan.isOfUndo(event)
           && (goes || !hasOtherClaim(subject, name))) {
         collect(entry, subject.tombstone() != null, name.normalizedRdn(), name, found);
+        if (!goes && subject.tombstone() == null) {
+          collectUrls(entry, name, found);
+        }
         if (!goes && subject.tombstone() == null && entry.hasChildren()) {
           Cursor below = directory.search(entry, Scope.SUBTREE, Filter.Constant.TRUE, Access.ALL);
           while (!below.done()) {
             if (below.next() instanceof Entry child && child.id() != entry.id()) {
               collect(child, false, child.name().normalizedRdn(), name, found);
+              collectUrls(child, name, found);
             }
           }
         }
@@ -181,9 +202,8 @@ final class TakenNames {
       Ids holders = new Ids();
       var _ = spans.collect(index, holders, Integer.MAX_VALUE);
       Attr attr = directory.schema().attr(index.attribute());
-      others(holders, entry)
-          .filter(holder ->
-              Subject.stored(holder, attr).stream().anyMatch(value -> waited(value, name, entry)))
+      others(holders, name, entry)
+          .filter(holder -> anyWaited(attr, Subject.stored(holder, attr), name, entry))
           .forEach(holder -> note.accept(holder, attr));
     }
     for (MemberKind kind :
@@ -191,21 +211,55 @@ final class TakenNames {
       Ids holders = new Ids();
       var _ = spans.collect(kind, holders, Integer.MAX_VALUE);
       Attr attr = directory.schema().attr(kind.attribute());
-      others(holders, entry)
+      others(holders, name, entry)
           .filter(group ->
               isDeleted
                   ? Members.namedEvenIfDeleted(published, group, kind).contains(entry.id())
-                  : group.memberTexts(kind, attr.type().normalize(entry.dnBytes()), entry).stream()
-                      .anyMatch(member -> waited(member.value(), name, entry)))
+                  : anyWaited(attr, Members.textsWithin(published, group.id(), kind, spans), name, entry))
           .forEach(group -> note.accept(group, attr));
     }
   }
 
-  private Stream<Entry> others(Ids holders, Entry target) {
+  /** A URL follows its entry through a rename, but waits again after a delete. */
+  private void collectUrls(Entry entry, Name name, Set<String> found) {
+    Attr attr = BoundUrls.ATTR;
+    others(urlHoldersOf(entry.id()), name, entry)
+        .filter(group -> anyWaited(attr, Subject.stored(group, attr), name, entry))
+        .forEach(group -> found.add(attr + " of " + group.dn()));
+  }
+
+  private synchronized Ids urlHoldersOf(long entry) {
+    if (urlHolders == null) {
+      urlHolders = new HashMap<>();
+      BoundUrls urls = new BoundUrls(new EntryFinder(published));
+      Entry base = Objects.requireNonNull(directory.get(EntryId.BASE));
+      Cursor all = directory.search(base, Scope.SUBTREE, new Filter.Present(BoundUrls.ATTR), Access.ALL);
+      while (!all.done()) {
+        if (all.next() instanceof Entry group) {
+          for (long named : Subject.stored(group, BoundUrls.ATTR).stream().flatMapToLong(urls::entriesIn).toArray()) {
+            urlHolders.computeIfAbsent(named, _ -> new Ids()).add(group.id());
+          }
+        }
+      }
+    }
+    return urlHolders.get(entry) instanceof Ids ids ? new Ids().addAll(ids.toArray()) : new Ids();
+  }
+
+  /** Leaves out those whose values only a void change has made wait. They go with the undo. */
+  private Stream<Entry> others(Ids holders, Name name, Entry target) {
     return LongStream.of(holders.sorted())
-        .filter(id -> !voidValues.contains(new Reference(id, target.id())))
+        .filter(id ->
+            !(voidValues.get(new Reference(id, target.id())) instanceof FirstWrite first)
+                || first.found.stream().anyMatch(form -> waited(form, name, target)))
         .boxed()
-        .flatMap(id -> Stream.ofNullable(directory.get(id)));
+        .flatMap(id -> Stream.ofNullable(Subject.evenIfDeleted(directory, id)));
+  }
+
+  private boolean anyWaited(Attr attr, List<byte[]> values, Name name, Entry entry) {
+    Meanings meanings = new Meanings(attr.type(), directory);
+    return values.stream()
+        .flatMap(value -> meanings.namesIn(value).stream())
+        .anyMatch(form -> waited(form, name, entry));
   }
 
   /** An entry that was only moved had the same RDN before, below another parent. */

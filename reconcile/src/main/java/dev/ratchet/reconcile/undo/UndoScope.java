@@ -17,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Finds the entries and the changes that one undo bears on. It leaves all others as they are. */
@@ -48,7 +47,7 @@ final class UndoScope {
   /** The entries that have lost their names to void changes. */
   final Set<Long> losers;
 
-  /** The groups of those that it may undelete. */
+  /** The groups of those that it may undelete or rename. */
   private final Set<Long> groups = new HashSet<>();
 
   /** The spans of the earlier undos that count, and the entries that those bore on. */
@@ -83,9 +82,7 @@ final class UndoScope {
     forEachOfOthers(event -> {
       uses.noteVoid(event);
       names.noteValues(event);
-      if (event.kind() == Event.Kind.DELETE) {
-        var _ = absent.noteVoidDelete(event.entry());
-      }
+      absent.noteVoid(event, _ -> {});
       earlierEntries.add(event.entry());
     });
     ofOthers = earlierEntries.sorted();
@@ -189,9 +186,11 @@ final class UndoScope {
 
   private void note(Event event) {
     entries.add(event.entry());
-    if (event.kind() == Event.Kind.DELETE) {
-      LongStream.of(absent.noteVoidDelete(event.entry())).filter(groups::add).forEach(entries::add);
-    }
+    absent.noteVoid(event, group -> {
+      if (groups.add(group)) {
+        entries.add(group);
+      }
+    });
     event
         .values()
         .forEach(each -> attributes.add(directory.schema().attr(each.attribute()).type()));
@@ -216,14 +215,14 @@ final class UndoScope {
     return spans.stream().anyMatch(span -> span.covers(event))
         || (groups.contains(event.entry())
             && event.stamp().timeMillis() >= sinceMillis
-            && event.values().stream().anyMatch(AbsentMembers::isReplace))
+            && event.values().stream().anyMatch(AbsentMembers::takesOut))
         || (isVoid
             && !lives.isEmpty()
             && (lives.contains(event.entry())
                 || uses.mentionedBy(event).anyMatch(lives::contains)));
   }
 
-  boolean isGroupOfDeleted(long entry) {
+  boolean isGroupOfAbsent(long entry) {
     return groups.contains(entry);
   }
 

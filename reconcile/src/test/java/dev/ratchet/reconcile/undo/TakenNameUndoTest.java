@@ -100,4 +100,26 @@ class TakenNameUndoTest extends UndoFixture {
     assertThat(signsIn(DEE, "pw")).isTrue();
     assertThat(undo()).isEmpty();
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"url", "uid", "again", "bin"})
+  void soIsAnyOtherKindOfWaitingValue(String kind) {
+    String group = "cn=panel,o=h";
+    String values =
+        switch (kind) {
+          case "url" -> "groupOfURLs|memberURL: ldap:///%s??sub?(uid=*)";
+          case "uid" -> "groupOfUniqueNames|uniqueMember: %s#'01'B";
+          default -> "groupOfNames|member: " + ANN + "|member: %s";
+        };
+    as(admin, person(EVE), "dn: " + group + "|objectClass: " + values.formatted(DEE));
+    if (kind.equals("again")) {
+      as(job, modify(group, "delete: member|member: " + DEE));
+      as(job, modify(group, "add: member|member: " + DEE));
+    }
+    as(job, rename(EVE, "uid=dee", null));
+    if (kind.equals("bin")) {
+      as(admin, delete(group));
+    }
+    assertThat(undo()).anyMatch(line -> line.startsWith("PROBLEM " + EVE) && line.contains(group));
+  }
 }
