@@ -6,6 +6,6 @@
 
 **Cause.** Earlier holders of the DN were sought only in the recycle bin.
 
-**Fix.** Former names count too.
+**Fix.** Former names count too. The first fix took only those of live entries, and a tester showed the bug again with an account that was renamed and then deleted.
 
-**Test.** `AuthorUndoTest.aNameThatTwoAccountsHaveHadIsRefused`.
+**Test.** `AuthorUndoTest.aNameThatTwoAccountsHaveHadIsRefused` and `soIsOneThatADeletedAccountHadBeforeARename`.

@@ -8,6 +8,6 @@
 
 **Fix.** It reads the names in every kind of value, and the members of deleted groups. A value is the job's own only if the first void change to write it did not find it waiting. The undo lists the others, and exits 1.
 
-**Still open.** No index has the URLs or the other DN values of deleted entries, so those are still missed.
+**Still open.** The URLs are found by a search, so those of deleted groups are still missed. `KnownIssuesUndoTest` shows that.
 
 **Test.** `TakenNameUndoTest.soIsAnyOtherKindOfWaitingValue`.

@@ -2,6 +2,7 @@ package dev.ratchet.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ratchet.directory.recycle.PastEntries;
 import com.unboundid.util.StaticUtils;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.BoundUrls;
@@ -112,11 +113,12 @@ public final class EventText {
     return new AuthorFilter(entry(name), "");
   }
 
-  /** The first live entry to have given up that name since. */
+  /** The first entry, live or deleted, to have been renamed from that name since. */
   private Stream<String> renamedFrom(Dn dn, long sinceMillis) {
     if (dn.isRoot() || !(directory.get(dn.parent()) instanceof Entry parent)) {
       return Stream.empty();
     }
+    PastEntries past = new PastEntries(directory);
     FormerNames.Tenure first =
         new FormerNames(directory.published().store())
             .firstAfter(
@@ -124,9 +126,9 @@ public final class EventText {
                 dn.rdn().normalized(),
                 () -> sinceMillis,
                 _ -> false,
-                it -> directory.get(it.id()) instanceof Entry live && !live.dn().equals(dn));
-    return Stream.ofNullable(first == null ? null : directory.get(first.id()))
-        .map(live -> "%s (now %s)".formatted(live.uuid(), live.dn()));
+                it -> past.liveOrDeleted(it.id()) != null && !bin.nameOf(it.id()).equals(dn));
+    return Stream.ofNullable(first == null ? null : past.liveOrDeleted(first.id()))
+        .map(entry -> "%s (renamed to %s)".formatted(entry.uuid(), nameOf(entry.id())));
   }
 
   /** Takes ISO 8601, with a Z or an offset. */

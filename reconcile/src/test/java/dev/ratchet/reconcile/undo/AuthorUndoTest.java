@@ -107,4 +107,11 @@ class AuthorUndoTest extends UndoFixture {
     undone = uuid;
     assertThat(undo()).containsExactly("UNDONE " + ANN + ": set sn");
   }
+
+  @Test
+  void soIsOneThatADeletedAccountHadBeforeARename() {
+    as(job, modify(ANN, "replace: title|title: bad"));
+    as(admin, rename(JOB, "uid=old", null), delete("uid=old,o=h"), person(JOB));
+    assertThatThrownBy(this::undo).hasMessageContaining("several accounts");
+  }
 }
