@@ -6,6 +6,6 @@
 
 **Cause.** The undo removed the bare DN, which is another value than the DN with a UID.
 
-**Fix.** It removes each value that the group stores for that entry. The first try did only that, and a second run put the value back: the group no longer stored it, so only the first run's removal showed it. A value that a later change finds of such a member now counts as replaced too.
+**Fix.** It removes each value that the group stores for that entry. The first try did only that, and a second run put the value back: the group no longer stored it, so only the history showed it. Each value of such a member that an earlier or a later change shows now counts as replaced too.
 
 **Test.** `RemovedByNameUndoTest.staysOutAfterAReplace`, which runs the undo twice.

@@ -2,7 +2,6 @@ package dev.ratchet.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ratchet.directory.recycle.PastEntries;
 import com.unboundid.util.StaticUtils;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.BoundUrls;
@@ -11,6 +10,7 @@ import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.entry.Referent;
 import dev.ratchet.directory.entry.UidValue;
+import dev.ratchet.directory.recycle.PastEntries;
 import dev.ratchet.directory.recycle.RecycleBin;
 import dev.ratchet.directory.tree.FormerNames;
 import dev.ratchet.platform.Wording;

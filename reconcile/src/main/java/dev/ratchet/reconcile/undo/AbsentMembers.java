@@ -1,42 +1,42 @@
 package dev.ratchet.reconcile.undo;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.function.LongConsumer;
-import java.util.Set;
-import java.util.Objects;
-import java.util.HashSet;
-import java.util.Arrays;
-import java.util.ArrayList;
-import dev.ratchet.schema.Filter;
-import dev.ratchet.directory.search.Scope;
-import dev.ratchet.directory.search.Cursor;
-import dev.ratchet.directory.search.Access;
-import dev.ratchet.directory.entry.UidValue;
-import dev.ratchet.directory.entry.NameResolver;
-import dev.ratchet.directory.entry.Members;
-import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.BoundName;
 import dev.ratchet.directory.entry.Entry;
+import dev.ratchet.directory.entry.EntryFinder;
+import dev.ratchet.directory.entry.Members;
+import dev.ratchet.directory.entry.NameResolver;
 import dev.ratchet.directory.entry.NameSpans;
+import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.directory.recycle.Tombstone;
+import dev.ratchet.directory.search.Access;
+import dev.ratchet.directory.search.Cursor;
+import dev.ratchet.directory.search.Scope;
 import dev.ratchet.history.Event;
 import dev.ratchet.history.History;
 import dev.ratchet.history.ValueChange;
 import dev.ratchet.history.ValueChange.Form;
+import dev.ratchet.schema.Filter;
 import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.store.Ids;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A replace of members leaves those alone that are deleted, and the removal of a DN those that no
- * longer have it. If only a void change had put one out of reach, it would have been taken out. Safe
- * for any thread, once all void events are noted.
+ * longer have it. If only a void change had put one out of reach, it would have been taken out.
+ * Safe for any thread, once all void events are noted.
  */
 final class AbsentMembers {
   /**
@@ -50,7 +50,7 @@ final class AbsentMembers {
   private final History history;
   private final VoidChanges voids;
 
-  /** By group, the entries with a void delete that it has or may have had as members. */
+  /** By group, the members that it has or may have had, and that may have a void delete. */
   private final Map<Long, Ids> deleted = new HashMap<>();
 
   /** The same for those with a void rename, or below one. */
@@ -72,6 +72,9 @@ final class AbsentMembers {
 
   /** Gives the groups, live or in the bin, of the entries whose DNs the event has ended. */
   void noteVoid(Event event, LongConsumer groups) {
+    if (UndoSpan.isOfUndo(event)) {
+      event.values().forEach(change -> noteRemovedTexts(event.entry(), change));
+    }
     boolean isRename = event.kind() == Event.Kind.RENAME;
     if (isRename && directory.get(event.entry()) instanceof Entry top && top.hasChildren()) {
       Cursor all = directory.search(top, Scope.SUBTREE, Filter.Constant.TRUE, Access.ALL);
@@ -83,6 +86,20 @@ final class AbsentMembers {
     } else if ((isRename || event.kind() == Event.Kind.DELETE)
         && Subject.evenIfDeleted(directory, event.entry()) instanceof Entry member) {
       note(member, isRename ? renamed : deleted, groups);
+    }
+  }
+
+  /**
+   * A removed link stays in its member's record, but a removed text no longer leads to its group.
+   */
+  private void noteRemovedTexts(long group, ValueChange change) {
+    if (takesOut(change)) {
+      Meanings meanings =
+          new Meanings(directory.schema().attr(change.attribute()).type(), directory);
+      change.before().stream()
+          .filter(value -> !BoundName.isEntry(value))
+          .flatMapToLong(meanings::entriesIn)
+          .forEach(id -> deleted.computeIfAbsent(group, _ -> new Ids()).add(id));
     }
   }
 
@@ -123,7 +140,9 @@ final class AbsentMembers {
     }
 
     private LongStream membersIn(Map<Long, Ids> byGroup) {
-      return byGroup.get(group) instanceof Ids ids ? LongStream.of(ids.toArray()) : LongStream.empty();
+      return byGroup.get(group) instanceof Ids ids
+          ? LongStream.of(ids.toArray())
+          : LongStream.empty();
     }
 
     private List<Turn> life(long id) {
@@ -148,7 +167,10 @@ final class AbsentMembers {
 
     private List<byte[]> hiddenFrom(Word replace, MemberKind kind) {
       Set<Long> hidden =
-          membersIn(deleted).filter(id -> isHidden(life(id), replace)).boxed().collect(Collectors.toSet());
+          membersIn(deleted)
+              .filter(id -> isHidden(life(id), replace))
+              .boxed()
+              .collect(Collectors.toSet());
       List<byte[]> values = new ArrayList<>();
       hidden.forEach(id -> values.add(BoundName.of(id).bytes()));
       if (!hidden.isEmpty() && kind == MemberKind.UNIQUE_MEMBER) {
@@ -167,7 +189,10 @@ final class AbsentMembers {
     private Stream<byte[]> meantBy(byte[] removed, MemberKind kind, long millis) {
       if (byRdn.isEmpty()) {
         LongStream.concat(membersIn(deleted), membersIn(renamed))
-            .forEach(id -> names.rdnsOf(id).forEach(rdn -> byRdn.computeIfAbsent(rdn, _ -> new HashSet<>(1)).add(id)));
+            .forEach(id ->
+                names
+                    .rdnsOf(id)
+                    .forEach(rdn -> byRdn.computeIfAbsent(rdn, _ -> new HashSet<>(1)).add(id)));
       }
       byte[] name = UidValue.nameIn(kind, removed);
       List<String> dn = names.asWritten(name, millis);
@@ -178,14 +203,15 @@ final class AbsentMembers {
           .filter(id -> !wouldBeDeleted(life(id), millis))
           .map(id -> BoundName.of(id).bytes())
           .filter(meant -> !Arrays.equals(meant, name))
-          .map(meant -> UidValue.of(kind, removed) instanceof UidValue parts ? parts.withUid(meant) : meant);
+          .map(meant ->
+              UidValue.of(kind, removed) instanceof UidValue parts ? parts.withUid(meant) : meant);
     }
   }
 
   private static boolean wouldBeDeleted(List<Turn> life, long millis) {
     boolean isDeleted = false;
     for (Turn turn : life) {
-      isDeleted = turn.isVoid || turn.millis > millis ? isDeleted : turn.isDelete;
+      isDeleted = (turn.isVoid || turn.millis > millis) ? isDeleted : turn.isDelete;
     }
     return isDeleted;
   }

@@ -7,6 +7,7 @@ import dev.ratchet.history.ValueChange.Form;
 import dev.ratchet.model.Stamp;
 import dev.ratchet.schema.Types;
 import dev.ratchet.state.change.KeptValues;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +110,8 @@ final class AttributePast {
       noteOrder(word, isStale(change, said));
       said.forEach((meaning, one) -> {
         boolean found = one.found != null;
-        cells.computeIfAbsent(meaning, _ -> new Cell(meaning, one.value, found, found && !wouldBeGone(one.value)));
+        cells.computeIfAbsent(
+            meaning, _ -> new Cell(meaning, one.value, found, found && !wouldBeGone(one.value)));
       });
       if (meanings.hasStoredForms() && change.form() != Form.SECRET) {
         noteForms(change);
@@ -278,19 +281,32 @@ final class AttributePast {
         afterUnlisted(set);
       }
     }
-    for (byte[] member :
-        AbsentMembers.takesOut(change) ? surroundings.absent().apply(word) : List.<byte[]>of()) {
+    if (AbsentMembers.takesOut(change)) {
+      takeOutAbsent(word, said);
+    }
+    followName(word);
+  }
+
+  private void takeOutAbsent(Word word, Map<Object, Said> said) {
+    List<byte[]> absent = new ArrayList<>(surroundings.absent().apply(word));
+    if (word.change().form() != Form.EDITED && !absent.isEmpty()) {
+      Set<Long> entries =
+          absent.stream().flatMapToLong(meanings::entriesIn).boxed().collect(Collectors.toSet());
+      missed.addAll(entries);
+      // An earlier run may have removed a value with a UID, which only the history then shows.
+      cells.values().stream()
+          .map(cell -> cell.value)
+          .filter(value -> meanings.entriesIn(value).anyMatch(entries::contains))
+          .forEach(absent::add);
+    }
+    for (byte[] member : absent) {
       Object meaning = meanings.of(member);
       if (!(said.get(meaning) instanceof Said one) || (one.found == null && one.left == null)) {
         cells
             .computeIfAbsent(meaning, _ -> new Cell(meaning, member, true, true))
             .missedBy(word.event().stamp());
-        if (change.form() != Form.EDITED) {
-          meanings.entriesIn(member).forEach(missed::add);
-        }
       }
     }
-    followName(word);
   }
 
   /** The history does not say which values such a replace kept. No key comes back past one. */

@@ -1,10 +1,10 @@
 package dev.ratchet.reconcile.undo;
 
-import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.NamedValues;
+import dev.ratchet.directory.entry.UidValue;
 import dev.ratchet.history.EventText;
 import dev.ratchet.reconcile.api.EntryValue;
 import dev.ratchet.schema.AttributeType;

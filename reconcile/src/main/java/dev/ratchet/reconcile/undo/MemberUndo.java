@@ -2,7 +2,6 @@ package dev.ratchet.reconcile.undo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.stream.Collectors;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.Members;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -205,7 +205,8 @@ final class MemberUndo {
           cell.isMissed
               ? texts().contains(cell.meaning)
               : group.hasValue(
-                  new Filter.Equal(attr, shown, attr.type().normalize(shown), Dn.parseOrNull(shown))),
+                  new Filter.Equal(
+                      attr, shown, attr.type().normalize(shown), Dn.parseOrNull(shown))),
           false,
           false,
           cell.voidVersion);
@@ -240,8 +241,10 @@ final class MemberUndo {
 
   private Set<Object> texts() {
     if (texts == null) {
-      texts = Members.textsEvenIfDeleted(run.directory().published(), group.id(), kind).stream()
- .map(past.meanings()::of).collect(Collectors.toSet());
+      texts =
+          Members.textsEvenIfDeleted(run.directory().published(), group.id(), kind).stream()
+              .map(past.meanings()::of)
+              .collect(Collectors.toSet());
     }
     return texts;
   }

@@ -2,12 +2,9 @@ package dev.ratchet.reconcile.undo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.ratchet.state.change.EntryId;
-import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.Directory;
 import dev.ratchet.directory.entry.BoundName;
+import dev.ratchet.directory.entry.BoundUrls;
 import dev.ratchet.directory.entry.Entry;
 import dev.ratchet.directory.entry.EntryFinder;
 import dev.ratchet.directory.entry.Members;
@@ -27,6 +24,7 @@ import dev.ratchet.schema.Attr;
 import dev.ratchet.schema.Dn;
 import dev.ratchet.schema.Filter;
 import dev.ratchet.schema.Rdn;
+import dev.ratchet.state.change.EntryId;
 import dev.ratchet.state.change.MemberKind;
 import dev.ratchet.state.change.Name;
 import dev.ratchet.store.Ids;
@@ -37,11 +35,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a void add or rename has done to others by giving an entry a name. It may have taken that
@@ -78,7 +78,8 @@ final class TakenNames {
     Map<Reference, List<byte[]>> written = new HashMap<>(0);
     NameResolver resolver = new NameResolver(new EntryFinder(published));
     for (ValueChange change : UndoSpan.isOfUndo(event) ? List.<ValueChange>of() : event.values()) {
-      Meanings meanings = new Meanings(directory.schema().attr(change.attribute()).type(), directory);
+      Meanings meanings =
+          new Meanings(directory.schema().attr(change.attribute()).type(), directory);
       BiConsumer<List<byte[]>, Boolean> note =
           (values, isFound) ->
               values.stream()
@@ -86,7 +87,9 @@ final class TakenNames {
                   .filter(form -> !BoundName.isEntry(form))
                   .forEach(form ->
                       written
-                          .computeIfAbsent(new Reference(event.entry(), resolver.idOf(form)), _ -> new ArrayList<>(0))
+                          .computeIfAbsent(
+                              new Reference(event.entry(), resolver.idOf(form)),
+                              _ -> new ArrayList<>(0))
                           .addAll(isFound ? List.of(form) : List.of()));
       if (meanings.hasStoredForms()) {
         note.accept(change.before(), true);
@@ -215,7 +218,8 @@ final class TakenNames {
           .filter(group ->
               isDeleted
                   ? Members.namedEvenIfDeleted(published, group, kind).contains(entry.id())
-                  : anyWaited(attr, Members.textsWithin(published, group.id(), kind, spans), name, entry))
+                  : anyWaited(
+                      attr, Members.textsWithin(published, group.id(), kind, spans), name, entry))
           .forEach(group -> note.accept(group, attr));
     }
   }
@@ -233,10 +237,14 @@ final class TakenNames {
       urlHolders = new HashMap<>();
       BoundUrls urls = new BoundUrls(new EntryFinder(published));
       Entry base = Objects.requireNonNull(directory.get(EntryId.BASE));
-      Cursor all = directory.search(base, Scope.SUBTREE, new Filter.Present(BoundUrls.ATTR), Access.ALL);
+      Cursor all =
+          directory.search(base, Scope.SUBTREE, new Filter.Present(BoundUrls.ATTR), Access.ALL);
       while (!all.done()) {
         if (all.next() instanceof Entry group) {
-          for (long named : Subject.stored(group, BoundUrls.ATTR).stream().flatMapToLong(urls::entriesIn).toArray()) {
+          for (long named :
+              Subject.stored(group, BoundUrls.ATTR).stream()
+                  .flatMapToLong(urls::entriesIn)
+                  .toArray()) {
             urlHolders.computeIfAbsent(named, _ -> new Ids()).add(group.id());
           }
         }

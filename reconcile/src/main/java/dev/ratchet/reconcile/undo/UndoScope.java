@@ -186,11 +186,13 @@ final class UndoScope {
 
   private void note(Event event) {
     entries.add(event.entry());
-    absent.noteVoid(event, group -> {
-      if (groups.add(group)) {
-        entries.add(group);
-      }
-    });
+    absent.noteVoid(
+        event,
+        group -> {
+          if (groups.add(group)) {
+            entries.add(group);
+          }
+        });
     event
         .values()
         .forEach(each -> attributes.add(directory.schema().attr(each.attribute()).type()));

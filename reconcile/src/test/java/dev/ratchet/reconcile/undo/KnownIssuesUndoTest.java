@@ -26,14 +26,19 @@ class KnownIssuesUndoTest extends UndoFixture {
     east.core.format = Format.SIXTH;
     as(job, modify(ANN, "add: objectClass|objectClass: pkiUser"));
     List<String> classes = east.values(ANN, "objectClass");
-    as(admin, modify(ANN, "replace: objectClass|objectClass: " + String.join("|objectClass: ", classes)));
+    as(
+        admin,
+        modify(ANN, "replace: objectClass|objectClass: " + String.join("|objectClass: ", classes)));
     east.core.format = Format.SEVENTH;
     expectToFail(undoListsAProblem() || east.values(ANN, "objectClass").contains("pkiUser"));
   }
 
   @Test
   void aWaitingUrlOfADeletedGroupIsListed() {
-    as(admin, person("uid=eve,o=h"), "dn: cn=panel,o=h|objectClass: groupOfURLs|memberURL: ldap:///uid=dee,o=h??base?(uid=*)");
+    as(
+        admin,
+        person("uid=eve,o=h"),
+        "dn: cn=panel,o=h|objectClass: groupOfURLs|memberURL: ldap:///uid=dee,o=h??base?(uid=*)");
     as(job, rename("uid=eve,o=h", "uid=dee", null));
     as(admin, delete("cn=panel,o=h"));
     expectToFail(undoListsAProblem());

@@ -54,7 +54,15 @@ class RemovedByNameUndoTest extends UndoFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"delete,false", "delete,true", "rename,false", "rename,true", "rename the unit,false", "add anew,false", "add anew,true"})
+  @CsvSource({
+    "delete,false",
+    "delete,true",
+    "rename,false",
+    "rename,true",
+    "rename the unit,false",
+    "add anew,false",
+    "add anew,true"
+  })
   void staysOut(String deed, boolean hasUid) throws LDAPException {
     String member = hasUid ? DEE + "#'01'B" : DEE;
     letTheJob(deed, member);
