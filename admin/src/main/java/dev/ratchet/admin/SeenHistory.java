@@ -9,10 +9,11 @@ import dev.ratchet.history.Event;
 import dev.ratchet.history.EventText;
 import dev.ratchet.history.ShownChange;
 import dev.ratchet.schema.Attr;
-import dev.ratchet.schema.Dn;
+import dev.ratchet.schema.AttributeType;
 import dev.ratchet.schema.Types;
 import dev.ratchet.security.access.ReadAccess;
 import dev.ratchet.security.access.ReadTrail;
+import dev.ratchet.state.change.EntryId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +45,6 @@ public record SeenHistory(Directory directory, ReadAccess access, ReadTrail trai
    *     whose it is.
    */
   public Optional<ShownChange> of(Event event, EventText text, boolean ofOneEntry) {
-    ShownChange change = text.show(event);
     long millis = event.stamp().timeMillis();
     List<Entry> places = new ArrayList<>();
     if (past().liveOrDeleted(event.entry()) instanceof Entry now) {
@@ -53,6 +53,8 @@ public record SeenHistory(Directory directory, ReadAccess access, ReadTrail trai
         places.addAll(past().asOf(now, millis));
       }
     }
+    ShownChange change =
+        text.show(event, (type, id) -> !access.isUnderRules() || mayName(places, type, id, millis));
     boolean open = !places.isEmpty() && places.stream().allMatch(access::follows);
     if (access.isUnderRules()) {
       // Of deleted entries, people see the values only if they look after those.
@@ -60,7 +62,7 @@ public record SeenHistory(Directory directory, ReadAccess access, ReadTrail trai
           open
               && (directory.get(event.entry()) != null
                   || access.rights().grants().looksAfter(places.getFirst()));
-      change = readable ? seen(change, places, millis) : unseen(change);
+      change = readable ? seen(change, places) : unseen(change);
       if ((ofOneEntry && !open)
           || (event.kind() == Event.Kind.MEMBERSHIP && change.attributes().isEmpty())) {
         return Optional.empty();
@@ -75,7 +77,7 @@ public record SeenHistory(Directory directory, ReadAccess access, ReadTrail trai
     return Optional.of(change);
   }
 
-  ShownChange seen(ShownChange change, List<Entry> places, long millis) {
+  ShownChange seen(ShownChange change, List<Entry> places) {
     List<ShownChange.Values> attributes = new ArrayList<>();
     for (ShownChange.Values values : change.attributes()) {
       Attr attr = directory.schema().attr(values.name());
@@ -84,8 +86,8 @@ public record SeenHistory(Directory directory, ReadAccess access, ReadTrail trai
         ShownChange.Values shown =
             new ShownChange.Values(
                 values.name(),
-                values.oldValues().stream().filter(it -> shows(places, attr, it, millis)).toList(),
-                values.newValues().stream().filter(it -> shows(places, attr, it, millis)).toList(),
+                values.oldValues().stream().filter(it -> shows(places, attr, it)).toList(),
+                values.newValues().stream().filter(it -> shows(places, attr, it)).toList(),
                 values.note());
         if (shown.oldValues().size() + shown.newValues().size() + shown.note().length() > 0) {
           attributes.add(shown);
@@ -95,21 +97,19 @@ public record SeenHistory(Directory directory, ReadAccess access, ReadTrail trai
     return with(change, change.dn(), change.oldDn(), change.newDn(), attributes);
   }
 
-  /** An entry that the value names is judged by its place of that time too. */
-  private boolean shows(List<Entry> places, Attr attr, String value, long millis) {
-    List<Entry> named =
-        attr.type().holdsNames()
-                && Dn.parseOrNull(value) instanceof Dn dn
-                && dn.isWithin(directory.base())
-                && directory.get(dn) instanceof Entry now
-            ? past().asOf(now, millis)
-            : List.of();
-    return named.stream().allMatch(access::follows)
-        && places.stream()
-            .allMatch(place ->
-                access.pastValue(place, attr, value.getBytes(UTF_8))
-                    && (!attr.type().equals(Types.MEMBER_OF)
-                        || named.stream().allMatch(group -> access.membership(place, group))));
+  private boolean shows(List<Entry> places, Attr attr, String value) {
+    return places.stream().allMatch(place -> access.pastValue(place, attr, value.getBytes(UTF_8)));
+  }
+
+  /** An entry that a value names, live or deleted, is judged by its place of that time too. */
+  private boolean mayName(List<Entry> places, AttributeType type, long id, long millis) {
+    return id == EntryId.NONE
+        || !(past().liveOrDeleted(id) instanceof Entry now && now.isWithin(EntryId.BASE))
+        || past().asOf(now, millis).stream()
+            .allMatch(named ->
+                access.follows(named)
+                    && (!type.equals(Types.MEMBER_OF)
+                        || places.stream().allMatch(place -> access.membership(place, named))));
   }
 
   /** Only its time, author and kind. */

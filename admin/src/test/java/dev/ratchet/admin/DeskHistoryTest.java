@@ -131,6 +131,21 @@ class DeskHistoryTest extends TwoStores {
   }
 
   @Test
+  void soIsTheEntryThatItNamesEvenOnceThatIsDeletedAndHasANamesake() {
+    east.save(person("uid=lee," + UNIT), rule("hide", UNIT, ""));
+    Event hidden = change(east.entry(ANN).id(), Event.Kind.MODIFY, "manager", "uid=lee," + UNIT);
+    east.save(rename("uid=lee," + UNIT, "uid=lee", "o=h"));
+    passOnBoth(1000);
+    Event open = change(east.entry(ANN).id(), Event.Kind.MODIFY, "manager", "uid=lee,o=h");
+    for (String write : List.of(delete("uid=lee,o=h"), person("uid=lee,o=h"))) {
+      east.save(write);
+      EventText text = new EventText(east.directory);
+      assertThat(history(BOB).of(hidden, text, true).orElseThrow().attributes()).isEmpty();
+      assertThat(history(BOB).of(open, text, true).toString()).contains("uid=lee");
+    }
+  }
+
+  @Test
   void aHiddenMembershipIsNoChangeAtAll() {
     east.save(hidingMembers(UNIT, ""));
     Event joined = change(east.entry(ANN).id(), Event.Kind.MEMBERSHIP, "memberOf", GROUP);
@@ -201,7 +216,7 @@ class DeskHistoryTest extends TwoStores {
   private List<String> seen(String attribute, String... added) {
     var values = new ShownChange.Values(attribute, List.of(), List.of(added), "");
     var change = new ShownChange("", ANN, "", "", "", "", "", "", "", List.of(values));
-    return history(BOB).seen(change, List.of(east.entry(ANN)), Long.MAX_VALUE).attributes().stream()
+    return history(BOB).seen(change, List.of(east.entry(ANN))).attributes().stream()
         .flatMap(shown -> shown.newValues().stream())
         .toList();
   }

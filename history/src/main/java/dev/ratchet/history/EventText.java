@@ -30,6 +30,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +138,11 @@ public final class EventText {
   }
 
   public ShownChange show(Event event) {
+    return show(event, (_, _) -> true);
+  }
+
+  /** Leaves out each value whose type and {@link #entryIn entry} fail the test. */
+  public ShownChange show(Event event, BiPredicate<AttributeType, Long> mayName) {
     return new ShownChange(
         Wording.exactTime(event.stamp().timeMillis()),
         nameOf(event.entry()),
@@ -147,30 +153,35 @@ public final class EventText {
         event.kind().name().toLowerCase(Locale.ROOT),
         nameOf(event.oldName()),
         nameOf(event.newName()),
-        event.values().stream().map(this::show).toList());
+        event.values().stream().map(change -> show(change, mayName)).toList());
   }
 
-  private ShownChange.Values show(ValueChange change) {
+  private ShownChange.Values show(ValueChange change, BiPredicate<AttributeType, Long> mayName) {
     AttributeType type = directory.schema().attr(change.attribute()).type();
     // The schema may have made it a secret since.
     if (change.form() == ValueChange.Form.SECRET || ReadAccess.secret(type)) {
       return new ShownChange.Values(change.attribute(), List.of(), List.of(), "secret");
     }
-    List<String> removed = texts(type, change.before(), change.after());
-    List<String> added = texts(type, change.after(), change.before());
+    List<byte[]> removed = without(change.before(), change.after());
+    List<byte[]> added = without(change.after(), change.before());
     return new ShownChange.Values(
         change.attribute(),
-        removed,
-        added,
+        texts(type, removed, mayName),
+        texts(type, added, mayName),
         change.form() == ValueChange.Form.REPLACED_UNKNOWN
             ? "the old values were too large to keep"
             : removed.isEmpty() && added.isEmpty() ? "written again, unchanged" : "");
   }
 
-  private List<String> texts(AttributeType type, List<byte[]> values, List<byte[]> except) {
+  private static List<byte[]> without(List<byte[]> values, List<byte[]> except) {
     Set<ByteBuffer> others = except.stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
+    return values.stream().filter(value -> !others.contains(ByteBuffer.wrap(value))).toList();
+  }
+
+  private List<String> texts(
+      AttributeType type, List<byte[]> values, BiPredicate<AttributeType, Long> mayName) {
     return values.stream()
-        .filter(value -> !others.contains(ByteBuffer.wrap(value)))
+        .filter(value -> mayName.test(type, entryIn(type, value)))
         .map(value -> shown(type, value))
         .map(value ->
             StaticUtils.isValidUTF8(value)

@@ -7,6 +7,7 @@ import static dev.ratchet.write.fixture.WritableStore.NURSES;
 import static dev.ratchet.write.fixture.WritableStore.delete;
 import static dev.ratchet.write.fixture.WritableStore.modify;
 import static dev.ratchet.write.fixture.WritableStore.person;
+import static dev.ratchet.write.fixture.WritableStore.rename;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.directory.recycle.Tombstone;
@@ -70,6 +71,41 @@ class UndeleteTest {
     assertThat(server.code(server.signIn(BOB), reset)).isEqualTo(50);
     server.passInStore(server.directory.tombstoneLifetime().dividedBy(2).plusDays(1));
     assertThat(server.code(server.signIn(BOB), reset)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cn=admins,o=h", "cn=top,cn=config", NURSES})
+  void soDoesTheSubtreeOfItsMember(String deleted) {
+    String rule = "dn: %s|objectClass: ratchetAccessRule|ratchetRole: %s|member: %s";
+    server.save(
+        "dn: cn=admins,o=h|objectClass: groupOfNames|member: " + NURSES,
+        person("uid=sub,o=h"),
+        rule.formatted("cn=top,cn=config", "administrator", "cn=admins,o=h"),
+        rule.formatted("cn=sub,cn=config", "subtree-administrator", "uid=sub,o=h"),
+        delete(deleted));
+    String move = rename(ICU, "ou=moved", "o=h");
+    assertThat(server.code(server.signIn("uid=sub,o=h"), move)).isEqualTo(50);
+    server.passInStore(server.directory.tombstoneLifetime().dividedBy(2).plusDays(1));
+    assertThat(server.code(server.signIn("uid=sub,o=h"), move)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ratchetReadRule|ratchetAttribute: mail",
+        "ratchetPolicy|pwdMaxFailure: 0",
+        "ratchetReadOnlyServer|ratchetFollowerCertificate: AA|ratchetSourceKey: AA"
+      })
+  void nobodyJoinsAGroupThatADeletedRuleWouldFavor(String kind) {
+    server.save(
+        "dn: cn=owners,cn=config|objectClass: ratchetAccessRule|ratchetRole: group-owner",
+        modify(NURSES, "add: owner|owner: " + BOB),
+        "dn: cn=favor,cn=config|objectClass: %s|member: %s".formatted(kind, NURSES),
+        delete("cn=favor,cn=config"));
+    String join = modify(NURSES, "add: member|member: " + BOB);
+    assertThat(server.code(server.signIn(BOB), join)).isEqualTo(50);
+    server.passInStore(server.directory.tombstoneLifetime().dividedBy(2).plusDays(1));
+    assertThat(server.code(server.signIn(BOB), join)).isZero();
   }
 
   @Test

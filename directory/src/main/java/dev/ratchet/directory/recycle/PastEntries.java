@@ -76,10 +76,13 @@ public record PastEntries(Directory directory) {
     return places;
   }
 
-  /** Tests its groups to any depth, and those that an undelete could still give it back. */
-  public boolean anyGroupOnceBack(Entry member, Predicate<Entry> test) {
+  /**
+   * Tests its groups to any depth, and those that an undelete could still give it back.
+   *
+   * @param seen the groups that need no test, to which it adds those that it meets
+   */
+  public boolean anyGroupOnceBack(Entry member, Predicate<Entry> test, Set<Long> seen) {
     return Dependence.ofGroups(() -> {
-      Set<Long> seen = new HashSet<>();
       Deque<Entry> pending = new ArrayDeque<>(List.of(member));
       while (!pending.isEmpty()) {
         for (long id : pending.remove().groupsOnce()) {

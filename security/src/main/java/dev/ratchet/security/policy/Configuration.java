@@ -225,10 +225,11 @@ public final class Configuration {
    */
   public boolean privileged(Entry entry) {
     return entry.dn().equals(rootDn)
-        || new PastEntries(directory)
-            .anyGroupOnceBack(
-                entry,
-                group -> group.isWithin(EntryId.CONFIG) && Rule.read(group, directory) != null);
+        || new PastEntries(directory).anyGroupOnceBack(entry, this::isAccessRule, new HashSet<>());
+  }
+
+  private boolean isAccessRule(Entry entry) {
+    return entry.isWithin(EntryId.CONFIG) && Rule.read(entry, directory) != null;
   }
 
   /**
@@ -251,8 +252,15 @@ public final class Configuration {
     return account.dn().equals(rootDn) || grants(account.id()).serviceAccount();
   }
 
+  /** It reads the subtree, since no index leads from a rule through a deleted group. */
   public boolean anyPrivilegedBelow(Entry top) {
-    return top.hasChildren() && anyPrivileged(top, Filter.Constant.TRUE, _ -> true);
+    PastEntries past = new PastEntries(directory);
+    Set<Long> cleared = new HashSet<>();
+    return top.hasChildren()
+        && anyBelow(
+            top,
+            Filter.Constant.TRUE,
+            entry -> past.anyGroupOnceBack(entry, this::isAccessRule, cleared));
   }
 
   /**
@@ -260,26 +268,22 @@ public final class Configuration {
    * parameters.
    */
   public boolean isPrivilegedToken(Dn name) {
-    return directory.get(EntryId.BASE) instanceof Entry base
-        && anyPrivileged(
-            base,
-            SignInTerms.tokenUsers(directory.schema()),
-            account -> SignInTerms.tokenNames(account, directory).contains(name));
-  }
-
-  private boolean anyPrivileged(Entry top, Filter filter, Predicate<Entry> test) {
     List<Filter> holders = new ArrayList<>();
     for (long id : current().entries.rules.keySet()) {
       if (directory.get(id) instanceof Entry rule) {
         holders.add(new Filter.InChain(Types.MEMBER_OF.attr(), rule.dn()));
       }
     }
-    Cursor cursor =
-        directory.search(
-            top,
-            Scope.CHILDREN,
-            new Filter.And(List.of(new Filter.Or(holders), filter)),
-            Access.ALL);
+    Filter users = SignInTerms.tokenUsers(directory.schema());
+    return directory.get(EntryId.BASE) instanceof Entry base
+        && anyBelow(
+            base,
+            new Filter.And(List.of(new Filter.Or(holders), users)),
+            account -> SignInTerms.tokenNames(account, directory).contains(name));
+  }
+
+  private boolean anyBelow(Entry top, Filter filter, Predicate<Entry> test) {
+    Cursor cursor = directory.search(top, Scope.CHILDREN, filter, Access.ALL);
     while (!cursor.done()) {
       if (cursor.next() instanceof Entry holder && test.test(holder)) {
         return true;
@@ -295,7 +299,8 @@ public final class Configuration {
 
   /**
    * Whether joining the group gives a right: to read more, or to a milder password policy. So does
-   * having one's password on a read-only server, for whoever has that server.
+   * having one's password on a read-only server, for whoever has that server. What an undelete can
+   * bring back counts too.
    */
   public boolean favorsMembers(Entry group) {
     ConfigurationEntries config = current().entries;
@@ -304,8 +309,11 @@ public final class Configuration {
             group,
             outer ->
                 config.admitting.contains(outer.id())
-                    || config.enrolments.contains(outer.id())
-                    || config.policies.milder().contains(outer.id()));
+                    || (outer.isWithin(EntryId.CONFIG)
+                        && (ReadRule.read(outer, directory) != null
+                            || outer.hasClass(ENROLMENT_CLASS)
+                            || config.policies.isMilderPolicy(outer))),
+            new HashSet<>());
   }
 
   public boolean hasPoliciesForGroups() {

@@ -55,9 +55,6 @@ final class ConfigurationEntries {
   /** The IDs of the read rules that may have members. */
   final Set<Long> admitting = new HashSet<>();
 
-  /** The IDs of the read-only servers' entries. */
-  final Set<Long> enrolments = new HashSet<>();
-
   /** The entries whose names the scopes' names are made of. */
   private final Set<Long> named = new HashSet<>();
 
@@ -72,9 +69,6 @@ final class ConfigurationEntries {
       if (CertificateRule.read(entry, revocations) instanceof CertificateRule rule) {
         certificateRules.add(rule);
         watch(rule.scopes(), directory);
-      }
-      if (entry.hasClass(Configuration.ENROLMENT_CLASS)) {
-        enrolments.add(entry.id());
       }
       if (Rule.read(entry, directory) instanceof Rule rule) {
         rules.put(entry.id(), rule);

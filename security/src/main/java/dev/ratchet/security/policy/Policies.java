@@ -106,9 +106,12 @@ public final class Policies {
     return forMembers;
   }
 
-  /** The IDs of the policies with some setting that is milder than the general one. */
-  Set<Long> milder() {
-    return milder;
+  /** Whether it is a policy, live or deleted, with a setting milder than the general one. */
+  boolean isMilderPolicy(Entry entry) {
+    return !entry.dn().equals(Dn.of(GENERAL))
+        && entry.values(Types.OBJECT_CLASS.attr()).stream().anyMatch(Policies::isClass)
+        && PolicySetting.read(entry, directory.schema()).entrySet().stream()
+            .anyMatch(this::isMilder);
   }
 
   private boolean isMilder(Map.Entry<PolicySetting, Long> given) {
