@@ -27,7 +27,7 @@ class BrokenRulesTest extends BrokenRules {
   private static final Patch NO_KEEPERS = new Patch("PoolKeepers", "KEEPERS = 2", "KEEPERS = 0");
 
   private static final Patch NEVER_ALL_REVERTED =
-      new Patch("GateRule", "return !own.mayBeWhole()", "return false");
+      new Patch("GateRule", "&& hasNoWholeDisk(own)", "&& false");
 
   /**
    * For a rule of the voters that the site's groups would hide in a cluster of one site. It is

@@ -59,7 +59,6 @@ public final class Envelope implements Observer {
 
   private long lostAt;
   private boolean restored;
-  private boolean wentBack;
   private boolean staggered;
   private boolean silentLoss;
   private boolean overlapping;
@@ -108,7 +107,7 @@ public final class Envelope implements Observer {
 
   /** Whether the voters may have forgotten that they granted the claim. */
   public boolean mayBeForgotten(Fact claim) {
-    return wentBack || forgettable.get(claim.index());
+    return forgettable.get(claim.index());
   }
 
   private boolean lostTwoCopies(Fact fact) {
@@ -269,12 +268,8 @@ public final class Envelope implements Observer {
     restored = true;
   }
 
-  /**
-   * An operator has taken the cluster back, past writes that absent servers may still hold. A
-   * seed's pools all fit in one window, so no skip can keep its claims apart.
-   */
+  /** An operator has taken the cluster back, past writes that absent servers may still hold. */
   public void acceptLoss() {
-    wentBack = true;
     overlapping = true;
     restored = true;
   }

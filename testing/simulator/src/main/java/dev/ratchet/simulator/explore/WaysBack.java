@@ -47,6 +47,7 @@ final class WaysBack {
     }
     cluster.run(random.nextLong(8 * SECOND));
     cluster.settle();
+    monday.keySet().forEach(Machine::notePools);
 
     List<Machine> later = cluster.living().stream().filter(it -> !monday.containsKey(it)).toList();
     if (random.nextBoolean()) {

@@ -4,6 +4,7 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.replication.Replica;
+import dev.ratchet.replication.ledger.PoolRange;
 import dev.ratchet.replication.identity.WholeRestore;
 import dev.ratchet.replication.port.Settings;
 import dev.ratchet.replication.record.Placement;
@@ -472,6 +473,13 @@ public final class Machine {
   void post(Input input) {
     if (process != null) {
       process.post(input);
+    }
+  }
+
+  /** Has its host note the pools that are taken, as a serving server's does. */
+  public void notePools() {
+    if (replica() instanceof Replica core) {
+      notedPools.or(core.ledger().claims().takenAndNext(0, PoolRange.all(settings.tuning().poolCount())));
     }
   }
 
