@@ -17,7 +17,7 @@ A whole restore does that in its `Epoch` record, and a gate in `Reopening`. Both
 | A later disk that is whole | Merges | Merges | Stays closed | Refused | `GoingBackTest`, `RestoreHistoriesTest` |
 | A later disk that went back | Stays closed | Stays closed | Stays closed | Refused | `ReopenHistoriesTest` |
 | Earlier removals | Stand | Stand | Stand | End | `GoingBackTest`, `BackupTest` |
-| Later removals | Lost. The new secret keeps the server out until the next removal, whose secret it may fetch. That is a known issue. | The same | The same | End | |
+| Later removals | Lost, but the new secret keeps the server out, and [later removals pass it over](bugs/removed-server-gets-the-secret-after-a-reopen.md). | The same | The same | End | |
 | Secrets that had ended | Servers stay closed | The same | The command refuses | New secret | `BackupTest`, `EndedSecretsTest` |
 | Later enrolments | Erased | Erased | Erased | Turned away | `SitesTest`, `LastWelcomeTest`, `OtherClustersTest` |
 | Voters | The disks' own | The same | Founded again | The same | `AllRevertedHistoriesTest` |
@@ -27,7 +27,8 @@ A revert of all that no token shows is no way back that the servers can see. Onl
 
 ## In the simulator
 
-One seed in ten now ends with `WaysBack`. Its first 60 seeds failed six times. Two were repeated numbers, since a seed's pools all fit in one window, so the episode excuses those and `GoingBackTest` checks them.
+One seed in ten now ends with `WaysBack`. Its first 60 seeds failed six times. Two were repeated numbers, since a seed's pools all fit in one window, and its hosts kept no note of them.
+At first the episode excused every repeated number, which a second reader found too wide. Now the hosts note the pools before they go back, and going back excuses no number.
 In the other four a later server never merged. We traced two: it had dropped Tuesday's layers, and the reopened servers their own, so neither could supply the other.
 The reopened servers cannot hold their trims for a server that they have never heard of, or have removed. The fix would be to merge two whole stores, which was not built. It is a [known issue](../docs/known-issues.md), and the episode empties the later disks in seeds that trim.
 

@@ -77,7 +77,8 @@ record SecretRoutes(Server server) {
               holders.diskKeys(),
               holders.removedWithSecret(),
               holders.highest(),
-              holders.archives());
+              holders.archives(),
+              holders.passedOver());
         }));
   }
 }

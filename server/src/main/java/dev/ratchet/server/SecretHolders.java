@@ -25,6 +25,9 @@ public final class SecretHolders {
   /** The oldest secret that a server still accepts, by its own word. */
   private static final String ACCEPTS = "accepts ";
 
+  /** The same for an archive, by what the cluster accepted when it last heard from it. */
+  private static final String SHOWN = "shown ";
+
   /** When a secret was last replaced, and when last so that no old snapshot gets the new one. */
   private static final String REPLACED = "replaced";
 
@@ -34,6 +37,7 @@ public final class SecretHolders {
   private final SecretLabel inUse;
   private final int oldest;
   private final Predicate<String> entitled;
+  private final boolean ofRemoval;
 
   /** {@code held} has this server's secrets. */
   SecretHolders(Roster roster, Keyring held) {
@@ -41,6 +45,7 @@ public final class SecretHolders {
     inUse = held.inUse().label();
     oldest = held.oldest().label().number();
     entitled = held.entitled();
+    ofRemoval = held.isOfRemoval();
   }
 
   /** Call it with a server's removal, and with its readmission. */
@@ -98,6 +103,19 @@ public final class SecretHolders {
         .toList();
   }
 
+  /**
+   * The listed servers that the last removal did not give its secret, and that have not held it
+   * since. The cluster may have gone back to before they were removed.
+   */
+  public List<String> passedOver() {
+    return roster.active().stream().map(ServerEntry::address).filter(this::isPassedOver).toList();
+  }
+
+  private boolean isPassedOver(String name) {
+    long held = Math.max(lastGiven(name), roster.marks().get(named(SHOWN + name)));
+    return ofRemoval && held < inUse.number();
+  }
+
   /** The highest number that any secret is known to have had. */
   public int highest() {
     return (int) highest("");
@@ -130,6 +148,9 @@ public final class SecretHolders {
   /** An archive that holds the secret has published that key. */
   public void noteArchive(String key, ObjLongConsumer<String> mark) {
     mark.accept(archiveMark(key), retirements() + 1);
+    if (isPassedOver(SecretPlea.ARCHIVE + key)) {
+      mark.accept(named(SHOWN + SecretPlea.ARCHIVE + key), oldest);
+    }
   }
 
   /** Voids the keys of all archives so far, for the secrets that are yet to be made. */
@@ -141,7 +162,10 @@ public final class SecretHolders {
   public List<String> archives() {
     Map<String, Long> keys = roster.marks().under(archiveMark(""));
     keys.values().removeIf(number -> number <= retirements());
-    return keys.keySet().stream().map(key -> SecretPlea.ARCHIVE + key).toList();
+    return keys.keySet().stream()
+        .map(key -> SecretPlea.ARCHIVE + key)
+        .filter(name -> !isPassedOver(name))
+        .toList();
   }
 
   private long retirements() {

@@ -99,6 +99,28 @@ final class SecretHoldersTest {
     assertThat(holders(third).highest()).isEqualTo(2);
   }
 
+  @Test
+  void aServerThatARemovalLeftOutIsPassedOverUntilItHoldsTheSecret() {
+    assertThat(holders(first).passedOver()).isEmpty();
+    assertThat(holders(first.step().step().step()).passedOver()).isEmpty();
+    assertThat(holders(second).passedOver()).containsExactly("c:1");
+
+    holders(second).noteOwn("c:1", this::mark);
+    assertThat(holders(second).passedOver()).isEmpty();
+  }
+
+  @Test
+  void soIsAnArchive() {
+    holders(first).noteArchive("key", this::mark);
+    List<String> archive = holders(first).archives();
+    assertThat(archive).hasSize(1);
+    assertThat(holders(first.stage(0, archive).step().step()).archives()).isEqualTo(archive);
+    assertThat(holders(second).archives()).isEmpty();
+
+    holders(second).noteArchive("key", this::mark);
+    assertThat(holders(second).archives()).isEqualTo(archive);
+  }
+
   private SecretHolders holders(Keyring held) {
     return new SecretHolders(ledger.roster(), held);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ratchet.admin.api.SecretMessages.HeldSecrets;
 import dev.ratchet.admin.client.AdminClient;
+import dev.ratchet.lab.LabServer;
 import dev.ratchet.peer.trust.Keyring;
 import dev.ratchet.server.setup.Credentials;
 import java.io.IOException;
@@ -158,6 +159,40 @@ class OwedRotationTest {
       cluster.awaitMetric("s0", "ratchet_removed_servers_with_secret 1");
       eventually(() -> on(cluster, "s0", "secret", "rotate").ok());
       eventually(() -> on(cluster, "s0", "status", "--check").ok());
+    }
+  }
+
+  @Test
+  void aServerWhoseRemovalWasGivenUpDoesNotGetTheNextSecret() throws IOException {
+    try (Cluster cluster = Cluster.up("--own-credentials")) {
+      List<String> kept = List.of("s0", "s1", "s2");
+      cluster.lab().snapshot("s0", "image");
+      cluster.lab("clone", "s0@image", "s3", "s4").ok();
+      cluster.awaitServing("s3", "s4");
+      for (String server : kept) {
+        eventually(
+            () -> assertThat(on(cluster, server, "status", "--check").ok()).contains("5 of 5"));
+        cluster.lab().snapshot(server, "monday");
+      }
+      cluster.lab("kill", "s4").ok();
+      eventually(() -> on(cluster, "s0", "remove", "s4").ok());
+
+      cluster.lab("kill", "s0", "s1", "s2", "s3").ok();
+      for (String server : kept) {
+        cluster.lab().revert(server, "monday", false);
+      }
+      for (String name : kept) {
+        LabServer server = cluster.lab().server(name);
+        eventually(() -> {
+          on(cluster, "s0", "reopen");
+          assertThat(server.serving()).isTrue();
+        });
+      }
+      eventually(() -> on(cluster, "s0", "remove", "s3").ok());
+
+      assertThat(Credentials.load(credentials(cluster, "s0")).entitled())
+          .accepts(cluster.lab().server("s1").peerAddress())
+          .rejects(cluster.lab().server("s4").peerAddress());
     }
   }
 

@@ -34,12 +34,18 @@ public final class SecretMessages {
    * @param removed the addresses of the removed servers whose secret still works
    * @param highest the highest number that a secret is known to have had
    * @param archives the names under which they get a removal's secret
+   * @param passedOver the addresses of the listed servers that the last removal's secret left out
    */
   public record Holders(
-      Map<String, String> diskKeys, List<String> removed, int highest, List<String> archives) {
-    /** 0.8.0 sends no archives. */
+      Map<String, String> diskKeys,
+      List<String> removed,
+      int highest,
+      List<String> archives,
+      List<String> passedOver) {
+    /** 0.8.0 sends neither of the last two. */
     public Holders {
       archives = Objects.requireNonNullElse(archives, List.of());
+      passedOver = Objects.requireNonNullElse(passedOver, List.of());
     }
   }
 

@@ -74,7 +74,11 @@ record Muster(
 
   /** Who may fetch a removal's secret later. */
   List<String> entitled() {
-    return Stream.concat(addresses().stream(), holders.archives().stream()).toList();
+    Stream<String> servers =
+        addresses().stream()
+            .filter(
+                address -> held.containsKey(address) || !holders.passedOver().contains(address));
+    return Stream.concat(servers, holders.archives().stream()).toList();
   }
 
   List<Member> holding(Predicate<HeldSecrets> which) {

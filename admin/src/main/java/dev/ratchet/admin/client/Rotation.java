@@ -32,7 +32,7 @@ public final class Rotation {
   /** A gate that waited for a server opens only after that one is removed. */
   private static final Duration WAIT_AFTER_REMOVAL = Duration.ofSeconds(30);
 
-  /** The new secret's number, and the servers that are yet to get it. */
+  /** The new secret's number, and the servers that will fetch it by themselves. */
   public record Outcome(int number, List<Member> away) {}
 
   private final Path credentials;
@@ -73,7 +73,9 @@ public final class Rotation {
     advance(keyring.step(), decider, muster(forRemoval));
     Muster last = muster(forRemoval);
     advance(keyring.step(), decider, last);
-    return new Outcome(keyring.inUse().label().number(), last.away());
+    return new Outcome(
+        keyring.inUse().label().number(),
+        last.away().stream().filter(each -> keyring.entitled().test(each.address())).toList());
   }
 
   /** It changes nothing unless a server that answers accepts a secret that a removed one knows. */

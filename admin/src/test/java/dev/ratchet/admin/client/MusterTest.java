@@ -57,7 +57,7 @@ class MusterTest {
       reports.add(ServerReport.without(new Member(name, name, "", "", ""), state, ""));
     }
     letters(present).forEach(name -> held.put(name, new HeldSecrets(1, 1, "", null)));
-    Holders holders = new Holders(Map.of(), letters(removed), 1, List.of());
+    Holders holders = new Holders(Map.of(), letters(removed), 1, List.of(), List.of());
     return new Muster(reports, held, holders, Set.copyOf(letters(removing)), forRemoval);
   }
 

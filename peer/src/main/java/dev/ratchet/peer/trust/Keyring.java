@@ -135,6 +135,11 @@ public record Keyring(List<ClusterSecret> secrets) {
     return Entitlement.serversOf(inUse().certificate());
   }
 
+  /** Whether a removal made the secret in use. */
+  public boolean isOfRemoval() {
+    return Entitlement.follows(inUse().certificate(), inUse().certificate());
+  }
+
   /** Whether this is the outcome of removals alone, for a server that holds that secret. */
   public boolean follows(X509Certificate former) {
     return !rotating() && Entitlement.follows(inUse().certificate(), former);

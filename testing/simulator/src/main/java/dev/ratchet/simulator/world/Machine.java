@@ -4,8 +4,8 @@ import static dev.ratchet.simulator.world.Scheduler.MILLISECOND;
 
 import dev.ratchet.model.ByteWriter;
 import dev.ratchet.replication.Replica;
-import dev.ratchet.replication.ledger.PoolRange;
 import dev.ratchet.replication.identity.WholeRestore;
+import dev.ratchet.replication.ledger.PoolRange;
 import dev.ratchet.replication.port.Settings;
 import dev.ratchet.replication.record.Placement;
 import java.util.Arrays;
@@ -479,7 +479,8 @@ public final class Machine {
   /** Has its host note the pools that are taken, as a serving server's does. */
   public void notePools() {
     if (replica() instanceof Replica core) {
-      notedPools.or(core.ledger().claims().takenAndNext(0, PoolRange.all(settings.tuning().poolCount())));
+      notedPools.or(
+          core.ledger().claims().takenAndNext(0, PoolRange.all(settings.tuning().poolCount())));
     }
   }
 
