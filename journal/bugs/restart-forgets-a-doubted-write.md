@@ -8,4 +8,4 @@
 
 **Open.** A scan of all those changes [barred entries that had long been saved](restart-in-a-cut-bars-a-saved-entry.md), and a wider one would do that more often. That bug's fix also makes a server forget a doubt that precedes the notice in its journal. Doubts belong on disk, which was not tried.
 
-**Test.** None yet.
+**Test.** `known-issues/writes/restart-forgets-a-doubted-write.py`, expected to fail.
