@@ -6,7 +6,13 @@
 ## Backups, restores and the archive
 
 - [A second `reopen` of the same old disks looks like the first to the archive](a-second-reopen-is-unknown-to-the-archive.md)
+- [Beside an archive that acts as a person, restored disks open](archive-as-a-person-opens-restored-disks.md)
+- [The archive drops no old file until it has a new backup](archive-drops-nothing-without-a-new-backup.md)
+- [A short stop of the archive beside the weekly reverts leaves a gap](archive-gets-a-gap-from-weekly-reverts.md)
+- [A removal shuts the archive out, and a power cut then closes every server](archive-is-shut-out-by-a-removal.md)
 - [The archive's log gave only the first reason why it was behind](archive-logs-only-its-first-reason.md)
+- [The archive tells of lost writes wrongly, in three ways](archive-tells-losses-wrongly.md)
+- [An archive with a new key is restored by neither key](archive-with-a-new-key-is-restored-by-neither.md)
 - [A backup is encrypted only to the first key of a file](backup-is-encrypted-to-the-first-key-of-a-file.md)
 - [A backup of a site with full disks lacked the other site's writes](backup-of-a-full-site-lacks-saved-writes.md)
 - [A backup of a mistaken restore shut out the real servers](backup-of-a-mistaken-restore-shuts-out-the-real-servers.md)
@@ -16,13 +22,17 @@
 - [A backup on a cut-off host took the side without most voters](backup-on-a-cut-off-host-takes-the-side-without-most-voters.md)
 - [A backup lacked what was saved beyond a cut, and exited 0](backup-picks-a-cut-off-site-and-lacks-saved-writes.md)
 - [A backup repaired nobody after a maintenance night](backup-repairs-nobody-after-a-maintenance-night.md)
+- [Damage before an archive's backup makes that backup unusable](damage-before-a-backup-spoils-it.md)
 - [A damaged server repaired itself from before a whole restore](damaged-restored-server-joins-the-old-epoch.md)
+- [An archive with an empty or old folder opens restored disks](empty-archive-opens-restored-disks.md)
+- [`fork` and `remove` checked too little](fork-and-remove-checked-too-little.md)
 - [Real clients trusted a fork](fork-is-trusted-by-real-clients.md)
 - [A fork kept the real credentials](fork-keeps-the-real-credentials.md)
 - [A fork on a removed host never opened](fork-on-removed-host-never-opens.md)
 - [A fork kept the real cluster's collector](fork-sends-to-the-real-collector.md)
 - [A killed fork could not be run again](killed-fork-cannot-be-run-again.md)
 - [A killed restore blocked its rerun](killed-restore-blocks-its-rerun.md)
+- [A late answer puts a later write into a restore](late-answer-puts-a-later-write-into-a-restore.md)
 - [Numbers could repeat after whole restores](numbers-repeat-after-whole-restores.md)
 - [An old disk dropped a restore's numbers from the note](old-disk-drops-a-restores-numbers-from-the-note.md)
 - [Old disks opened and closed beside a restore](old-disks-open-and-close-beside-a-restore.md)
@@ -33,10 +43,17 @@
 - [`readmit NAME` was refused after a whole restore](readmit-forgets-names-after-a-whole-restore.md)
 - [A rehearsed restore closed the live servers](rehearsed-restore-closes-live-servers.md)
 - [A `reopen` that ended the wait for the archive skipped no numbers](reopen-without-the-archive-skips-no-numbers.md)
+- [A restarted archive opened a restored site](restarted-archive-opens-a-restored-site.md)
+- [A whole restore brought back a rotated secret](restore-brought-back-a-rotated-secret.md)
+- [A restore does not list the removal of a member that was named early](restore-does-not-list-an-early-member.md)
 - [A restore from the archive did not list an expiry that it undid](restore-does-not-list-an-undone-expiry.md)
+- [A restore drops a removed site's writes in silence](restore-forgets-a-removed-site.md)
+- [A restore lacks saved writes after the clocks were ahead](restore-lacks-writes-after-clocks-were-ahead.md)
 - [A restore left the hashes readable to all](restore-leaves-hashes-readable-to-all.md)
 - [A restore of all disks passed unremarked](restore-of-all-disks-passes-unremarked.md)
+- [A restore to a time that came twice keeps the bad change](restore-to-a-time-that-came-twice.md)
 - [A restored disk that started after the `reopen` kept its invocation ID](restored-disk-that-misses-the-reopen-keeps-its-id.md)
+- [A restored site opens because a cut-off site serves](restored-site-opens-because-another-serves.md)
 - [A second restore lost to one whose clock was ahead](second-restore-loses-to-a-fast-clock.md)
 - [Servers restored from another server's image signed in deleted users](servers-restored-from-another-image-sign-in-deleted-users.md)
 - [Servers that were reverted to just after a restore signed in deleted users](servers-reverted-to-just-after-a-restore-sign-in-deleted-users.md)
@@ -44,6 +61,7 @@
 - [The status's date for old snapshots ignored whole restores](status-dates-snapshots-without-whole-restores.md)
 - [Two restores at once both succeeded](two-restores-at-once-both-succeed.md)
 - [A whole restore had more than its backup showed](whole-restore-differs-from-its-backup.md)
+- [A whole restore forgets that there is an archive](whole-restore-forgets-the-archive.md)
 - [A whole restore went on beside serving servers of an older release](whole-restore-goes-on-beside-servers-of-an-older-release.md)
 - [A whole restore never opened on a server that the backup listed as removed](whole-restore-on-a-readmitted-host-never-opens.md)
 - [A whole restore without a configuration never opened on a removed server](whole-restore-without-configuration-never-opens.md)
@@ -53,6 +71,7 @@
 - [Each server decided the time by itself](each-server-has-its-own-time.md)
 - [A clock that was once ahead stopped all trims](journal-is-never-trimmed-after-a-clock-was-ahead.md)
 - [One slewed clock ran a cut-off site ahead](one-slewing-clock-runs-a-cut-off-site-ahead.md)
+- [A power cut after a correction of the clocks kept all servers closed](power-cut-after-a-clock-correction.md)
 - [A slow answer let a wrong clock date writes](slow-answer-lets-a-wrong-clock-date-writes.md)
 - [Two servers without the time wait for a mount](two-servers-without-the-time-wait-for-a-mount.md)
 - [Two sites that disagree on the time save nothing](two-sites-that-disagree-on-the-time-save-nothing.md)
@@ -66,6 +85,8 @@
 - [Command gives up on a queued write](command-gives-up-on-a-queued-write.md)
 - [Two consoles gave two entries one unique value](commands-give-two-entries-a-unique-value.md)
 - [Commands refused a bare host name](commands-refuse-a-bare-host-name.md)
+- [Commands took different forms of ISO 8601](commands-take-different-forms-of-time.md)
+- [Commands that leave no line](commands-that-leave-no-line.md)
 - [The configuration file cut a quoted value at `#`, and took two peers for one](config-cuts-a-quoted-value-at-a-hash.md)
 - [A drain closed the last ready servers](drain-closes-the-last-ready-servers.md)
 - [`drain --end` said that no server was drained](drain-end-says-none-is-drained.md)
@@ -89,8 +110,10 @@
 - [A readmitted server's saved value vanished](readmitted-servers-saved-value-vanishes.md)
 - [A refused drain opened servers that another had called safe](refused-drain-reopens-a-drained-server.md)
 - [A server that was behind passed `/ready` until a client failed](server-that-is-behind-passes-ready-until-a-client-fails.md)
+- [The status and `show` tell hidden values](status-and-show-tell-hidden-values.md)
 - [The status called a closed server serving, and offered to remove one that was up](status-calls-a-closed-server-serving.md)
 - [The status hid a server's damage during each try of a copy](status-hides-damage-during-each-copy.md)
+- [The status misreported whether all servers had been down](status-misreported-an-outage-of-all.md)
 - [A test read the log before it was written](status-says-cut-off-before-the-log.md)
 - [Of two `init`s at once, the loser deleted the winner's secret](twin-init-deletes-the-winners-secret.md)
 - [Two clusters under the same credentials raised no alarm](two-clusters-under-one-credential-raise-no-alarm.md)
@@ -102,19 +125,23 @@
 
 - [A starved owner kept its role, and slow witnesses theirs](a-starved-owner-kept-its-role.md)
 - [An abandoned write at the owner undid a reset](abandoned-write-at-the-owner-undoes-a-reset.md)
+- [A source with no writes does not notice that it loses packets](an-idle-source-does-not-notice-lost-packets.md)
 - [An open intent counts as given up](an-open-intent-counts-as-given-up.md)
 - [An assertion on uSNChanged lost updates](assertion-on-usn-loses-updates.md)
 - [An assertion saw old memberships](assertion-sees-old-memberships.md)
 - [A write's assertion saw two entries at different moments](assertion-sees-two-entries-at-different-moments.md)
 - [Two assertions on memberOf both succeeded](assertions-on-memberof-both-succeed.md)
-- [Both sides of a cut give out one unique value](both-sides-of-a-cut-give-one-unique-value.md)
+- [Two entries got one unique value, with or without a cut](both-sides-of-a-cut-give-one-unique-value.md)
 - [A notice of busy hid saved writes](busy-notice-hides-saved-writes.md)
+- [A clean stop of the owner left a write in doubt](clean-stop-leaves-a-notice-open.md)
 - [A new secret kept the old token's drift](conditional-new-secret-keeps-the-old-tokens-drift.md)
+- [A conditional rename overwrote a saved rename](conditional-rename-overwrites-a-saved-rename.md)
 - [During an upgrade, a conditional write beat a plain one that it never saw](conditional-write-beats-a-plain-one-during-an-upgrade.md)
 - [A conditional write beat a plain one that it never saw](conditional-write-beats-a-plain-one-that-it-never-saw.md)
 - [A conditional write beats a plain write that waited](conditional-write-beats-a-plain-write-that-waited.md)
 - [A conditional write missed a plain one, or left a second value](conditional-write-misses-a-plain-one.md)
 - [A conditional write of a URL, a timed member or the configuration beat an unseen plain one](conditional-write-of-a-url-beats-an-unseen-plain-one.md)
+- [A crashed server's write undid a reset that asserted `pwdChangedTime`](conditional-write-without-a-notice.md)
 - [Conditional writes wait for a server that loses packets (open)](conditional-writes-wait-for-a-lossy-leaf.md)
 - [A deposed owner's delete undid a conditional write](deposed-owners-delete-undoes-a-conditional-write.md)
 - [A deposed owner's write overwrote its successor's](deposed-owners-write-overwrites-its-successors.md)
@@ -126,21 +153,25 @@
 - [Increments on two servers lose some](increments-on-two-servers-lose-some.md)
 - [A write that waited through a short freeze undid a newer one](late-write-passes-when-in-doubt.md)
 - [A notice of a limit hid saved writes](limit-notice-hides-saved-writes.md)
+- [A notice of unavailable hid a success that was held back](notice-hides-a-held-success.md)
 - [One hung disk stopped every conditional write](one-hung-disk-stops-every-conditional-write.md)
 - [A unique rule in `cn=LostAndFound` stopped restricting](orphaned-unique-rule-stops-restricting.md)
 - [The owner made the write of a client that had left](owner-makes-the-write-of-a-client-that-has-left.md)
 - [The owner took two writes that exclude each other](owner-takes-a-plain-write-that-its-open-intent-excludes.md)
 - [An owner that was alone ignored a site in reach](owner-that-is-alone-ignores-a-site-in-reach.md)
 - [An owner's stalled disk gave two entries a unique value](owners-stalled-disk-gives-two-entries-a-unique-value.md)
+- [Other servers' conditional writes exhausted the owner's heap](passed-on-writes-exhaust-the-owner.md)
 - [A photo on a slow line let a false assertion delete an entry](photo-on-a-slow-line-lets-a-false-assertion-delete-an-entry.md)
 - [A photo on the line to the owner gave two entries a unique value](photo-on-the-line-to-the-owner-gives-two-entries-a-unique-value.md)
 - [A pipelined assertion missed the write before it](pipelined-assertion-overtakes-the-write-it-names.md)
 - [A pipelined handover of a unique value was refused](pipelined-handover-of-a-unique-value-is-refused.md)
 - [A plain write hid an open intent from later conditions](plain-write-hides-an-open-intent.md)
 - [A later write's read control showed a write in doubt (fixed)](read-control-shows-a-write-in-doubt.md)
+- [A restart forgets a write in doubt](restart-forgets-a-doubted-write.md)
 - [A restart stops conditional writes while a voter is down](restart-stops-conditional-writes-while-a-voter-is-down.md)
 - [Resting clones delay other servers' conditional writes](resting-clones-delay-conditional-writes.md)
 - [A repair's mount kept intents that were enacted](salvaged-mount-kept-enacted-intents.md)
+- [A search and a refusal rest on a write in doubt](search-and-refusal-rest-on-a-doubted-write.md)
 - [A search missed a group while its member was swapped](search-misses-group-during-member-swap.md)
 - [A short freeze refused every waiting swap](short-freeze-refuses-every-waiting-swap.md)
 - [A cut of 7 s gave two entries a unique value](short-wan-cut-gives-two-entries-a-unique-value.md)
@@ -257,9 +288,13 @@
 - [Renaming a unit with many text members ended the server](ou-rename-with-many-text-members-kills-server.md)
 - [A list of owners mixed two names of a unit](owner-list-mixes-names-during-unit-rename.md)
 - [An owner who was saved under her next name was removed](owner-saved-before-a-rename-is-removed-after-it.md)
+- [Pages of a dynamic group's members ended early](pages-of-a-dynamic-group-end-early.md)
 - [A permissive member edit lost to an older one](permissive-member-edit-loses-to-older-one.md)
 - [A post-read showed the members of another time](post-read-shows-removed-memberuid.md)
+- [Ranges missed a member who was written again](ranges-miss-a-member-who-is-written-again.md)
+- [Ranges of a dynamic group skipped a member](ranges-of-a-dynamic-group-skip-a-member.md)
 - [Ranges skipped a member when another left](ranges-skip-a-member-when-another-leaves.md)
+- [Ranges skipped members when the last ones sent were made again](ranges-skip-members-when-the-last-sent-are-made-again.md)
 - [Readers of a large group whose members name no entry ended the server](readers-of-a-large-group-of-text-members-kill-server.md)
 - [Remove leaves a member under her second uid](remove-leaves-a-member-under-her-second-uid.md)
 - [A removed owner came back after thousands more removals](removed-owner-returns-after-thousands-more-removals.md)
@@ -288,6 +323,7 @@
 - [A unique rule on sign-in names refused a private group](unique-logon-names-refuse-a-private-group.md)
 - [A `uniqueMember` with a UID was plain text](unique-member-with-a-uid-is-plain-text.md)
 - [A unit's rename revived a manager who had just been deleted](unit-rename-revives-deleted-manager-on-one-server.md)
+- [A URL that follows a space is ignored](url-after-a-space-is-ignored.md)
 
 ## ID numbers
 
@@ -296,6 +332,7 @@
 - [A new account got the number of an imported leaver](new-account-gets-the-number-of-an-imported-leaver.md)
 - [Numbers repeated after a voter's revert that nothing detected](numbers-repeat-after-an-unseen-revert.md)
 - [One write used up every number in the directory](one-write-uses-up-every-number.md)
+- [After a `reopen`, two entries had one number](reopen-gave-two-entries-one-number.md)
 - [Two clients got one number from a counter](two-clients-get-one-number.md)
 
 ## Import and export
@@ -315,9 +352,11 @@
 - [An export failed now and then with a NullPointerException](export-fails-on-many-groups.md)
 - [An export for OpenLDAP let barred accounts in](export-for-openldap-lets-barred-accounts-in.md)
 - [An export forgot a deleted token](export-forgets-a-deleted-token.md)
+- [The export of a backup that lacks a site exits 0](export-of-a-partial-backup-exits-0.md)
 - [An export of a running server's files damaged them](export-of-a-running-servers-files-damages-it.md)
 - [An export of a crashed server lacked its last writes](export-of-crashed-server-lacks-saved-writes.md)
 - [An export of photos ended the server](export-of-photos-kills-server.md)
+- [An export outlasted its administrator](export-outlasts-its-administrator.md)
 - [An export with a timed group does not load in OpenLDAP](export-with-a-timed-group-does-not-load.md)
 - [An export with a group of two classes did not load with `slapadd`](export-with-rfc2307bis-group-does-not-load.md)
 - [`export --no-config` and an import lifted every running lockout](export-without-config-and-import-lift-a-lockout.md)
@@ -345,6 +384,7 @@
 - [Closing a store that had just been opened could hang for good](closing-a-store-just-opened-hangs.md)
 - [Damage behind the gate was never found](damage-behind-the-gate-is-never-found.md)
 - [A damaged server refused copies that lacked nothing](damaged-fresh-copy-refuses-every-copy.md)
+- [A damaged server refused every copy, long after a `reopen`](damaged-server-refused-every-copy-after-a-reopen.md)
 - [A compaction's dictionary buffer filled the block cache](dictionary-buffer-fills-the-block-cache.md)
 - [A disk that its journal had filled never resumed](disk-filled-by-its-own-journal-never-frees.md)
 - [A disk from before a reopen removed a serving server](disk-from-before-a-reopen-removes-a-serving-server.md)
@@ -355,6 +395,7 @@
 - [A full disk did not trim while any server was down](full-disk-does-not-trim-while-a-server-is-down.md)
 - [A server that started on a full disk kept its folded layers](full-disk-keeps-folded-layers.md)
 - [A server with a full disk was stale once its mate had restarted](full-disk-server-is-stale-after-its-mate-restarts.md)
+- [A full disk stayed full while a discarded clone was listed](full-disk-waited-for-a-discarded-clone.md)
 - [A heal with many indexed values killed a site](heal-with-many-indexed-values-kills-a-site.md)
 - [A hung store stopped the writes of a site of two](hung-store-stops-writes-in-a-site-of-two.md)
 - [Large writes piled up in every server's heap](large-writes-pile-up-in-every-heap.md)
@@ -362,6 +403,7 @@
 - [A lone server that was resumed from memory signed in a deleted user](lone-server-resumed-from-memory-signs-in-a-deleted-user.md)
 - [Many ranges in one read kill a server](many-ranges-in-one-read-kill-a-server.md)
 - [Missed large writes ended a server for good](missed-large-writes-kill-a-server-for-good.md)
+- [A monitor can hold the admin port's threads, and much memory](monitor-holds-the-admin-ports-threads-and-memory.md)
 - [Mounts kept tombstones from being purged](mounts-keep-tombstones-from-being-purged.md)
 - [One delete killed the smaller servers at every start](one-delete-kills-smaller-servers-at-every-start.md)
 - [One failed write stopped the store for good](one-failed-write-stops-the-store-for-good.md)
@@ -441,6 +483,7 @@
 - [Each side of a cut takes a one-time code](each-side-of-a-cut-takes-one-code.md)
 - [An earlier lift erased a later lockout](earlier-unlock-erases-later-lockout.md)
 - [A lockout that had ended came back](ended-lockout-returns.md)
+- [Passwords and a recovery key that were saved on Windows were misread](files-from-windows-are-misread-as-passwords.md)
 - [A first password meets only the general policy](first-password-meets-only-the-general-policy.md)
 - [FreeRADIUS took a hash for the password](freeradius-takes-a-hash.md)
 - [The server refused the password that it chose](generated-password-is-too-short.md)
@@ -458,15 +501,18 @@
 - [A keytab with SHA-2 keys closed the connection](keytab-with-sha2-keys-closes-the-connection.md)
 - [A keytab without its old keys was refused](keytab-without-its-old-keys-is-refused.md)
 - [A large revocation list ended every server](large-revocation-list-kills-every-server.md)
+- [A later lock lost to an earlier unlock](later-lock-loses-to-an-earlier-unlock.md)
 - [A later password lost to a server whose clock was ahead](later-password-loses-to-fast-clock.md)
 - [A lockout among other edits beat a later reset, and a permanent lock](lockout-among-other-edits-beats-a-reset-and-a-lock.md)
 - [A lockout as a cut began ended no connection at a read-only server](lockout-as-a-cut-begins-ends-no-connection.md)
 - [A lockout held only on the servers that were upgraded first](lockout-holds-only-where-it-was-merged-anew.md)
 - [A lockout in one site outlasted a later reset in another](lockout-outlasts-a-later-reset.md)
 - [A lockout still outlasted a later reset, after `follow` had lifted an older one](lockout-still-outlasts-a-later-reset.md)
+- [A lockout that was saved late outlasted a later reset](lockout-that-is-saved-late-beats-a-reset.md)
 - [A losing reset kept working on wifi](losing-reset-keeps-working-on-wifi.md)
 - [A moved WAN link costs a reader its token](moved-wan-link-costs-a-reader-its-token.md)
 - [A new uid took another account's sign-in name](new-uid-takes-another-accounts-sign-in-name.md)
+- [An NT hash outlives a hashed reset](nt-hash-outlives-a-hashed-reset.md)
 - [An older server's lockout lost to an earlier removal of a permanent lock](older-servers-lockout-loses-to-a-removal.md)
 - [One refusal shows that an account with a costly hash exists](one-refusal-shows-that-an-account-with-a-costly-hash-exists.md)
 - [One request flushed the password history](one-request-flushes-the-password-history.md)
@@ -484,6 +530,7 @@
 - [Repeated locks let an older password win](repeated-locks-let-an-older-password-win.md)
 - [A reset that lifted a lockout was two changes](reset-and-lift-are-two-changes.md)
 - [A reset was refused after an unrelated edit](reset-is-refused-after-an-unrelated-edit.md)
+- [A restart in a cut barred an entry that had no write in doubt](restart-in-a-cut-bars-a-saved-entry.md)
 - [A revocation list that was cut short was dropped in silence](revocation-list-that-is-cut-short-is-silently-dropped.md)
 - [A new password expired with the old one](rotated-password-expires-with-the-old-one.md)
 - [A second idle limit that returns bars active accounts](second-idle-limit-that-returns-bars-active-accounts.md)
@@ -520,6 +567,7 @@
 - [Leaving a discarded read-only clone out of `maintain` left out its original too](discarded-read-only-clone-takes-the-original-out-of-maintenance.md)
 - [`drain --end` left a read-only server closed](drain-end-leaves-the-clinic-closed.md)
 - [The first write at a read-only server signed in again](first-write-at-a-read-only-server-signs-in-again.md)
+- [A full read-only server raises no alarm](full-read-only-server-raises-no-alarm.md)
 - [A given-up server erased a read-only server of the restored cluster](given-up-server-erases-a-read-only-server-of-the-restored-cluster.md)
 - [Sign-ins of grace count twice at a read-only server](grace-sign-ins-count-twice-at-a-read-only-server.md)
 - [During an upgrade, a read-only server refused a client's own pipeline](half-upgraded-read-only-server-refuses-a-clients-own-pipeline.md)
@@ -535,6 +583,7 @@
 - [`read-only remove` missed a server that had just been cut off](read-only-remove-misses-a-server-that-was-just-cut-off.md)
 - [A read-only server outlived a whole restore that did not know it](read-only-server-enrolled-after-the-backup-outlives-a-whole-restore.md)
 - [A read-only server followed a fork](read-only-server-follows-a-fork.md)
+- [A read-only server forgot a site that it had followed](read-only-server-forgot-a-site.md)
 - [A read-only server was sent a secret that had once been plain](read-only-server-gets-a-secret-that-was-once-plain.md)
 - [A read-only server ignored logon hours that had no definition](read-only-server-ignores-logon-hours-without-a-definition.md)
 - [A read-only server kept a wrong boot time through a cut](read-only-server-keeps-a-wrong-boot-time-through-a-cut.md)
@@ -547,6 +596,7 @@
 - [A read-only server with a full disk stayed closed after a restart](read-only-server-with-a-full-disk-stays-closed-after-a-restart.md)
 - [A relayed sign-in spent its code twice](relayed-sign-in-spends-its-code-twice.md)
 - [A removed read-only server with a full disk erased nothing](removed-read-only-server-with-a-full-disk-erases-nothing.md)
+- [A read-only server that a `reopen` had forgotten went on signing people in](reopen-forgot-a-read-only-server.md)
 - [A replaced read-only server failed the checks for three days](replaced-read-only-server-fails-disable-for-three-days.md)
 - [A restart in a cut lifts a read-only server's lockout](restart-in-a-cut-lifts-a-read-only-servers-lockout.md)
 - [A sign-in at a read-only server did not end the count of guesses](sign-in-at-a-read-only-server-does-not-end-the-count-of-guesses.md)
@@ -554,6 +604,7 @@
 - [SIGTERM cut off a write at a read-only server](sigterm-cuts-off-a-write-at-a-read-only-server.md)
 - [A slow answer turned a read-only server's time back](slow-answer-turns-a-read-only-servers-time-back.md)
 - [A source without the time turned a read-only server's time back](source-without-the-time-turns-a-read-only-servers-time-back.md)
+- [A stall hid the number of a relayed write](stall-hides-the-number-of-a-relayed-write.md)
 - [The status hid a read-only server's troubles](status-hides-a-read-only-servers-troubles.md)
 - [A suspended read-only server ignored a right guess](suspended-read-only-server-ignores-a-right-guess.md)
 - [`verify` failed when a read-only server changed its source](verify-fails-when-a-read-only-server-changes-its-source.md)
@@ -563,6 +614,7 @@
 
 - [An alias keeps the help desk from undeleting its person](alias-keeps-the-help-desk-from-undeleting-its-person.md)
 - [A bulk heal with an undelete hid new entries](bulk-heal-with-an-undelete-hides-new-entries.md)
+- [The change log began again for a large undelete](change-log-begins-again-for-a-large-undelete.md)
 - [The change log missed a rename that an undelete had not seen](change-log-misses-a-rename-that-an-undelete-had-not-seen.md)
 - [A clone from the middle of a tree delete erased its undelete](clone-from-the-middle-of-a-tree-delete-erases-its-undelete.md)
 - [A cut during a tree delete erased its undelete](cut-during-a-tree-delete-erases-its-undelete.md)
@@ -570,6 +622,7 @@
 - [A killed recover left the unpacked backup behind](killed-recover-leaves-the-unpacked-backup.md)
 - [A manager stayed in LostAndFound after an undelete](manager-stays-in-lost-and-found-after-an-undelete.md)
 - [The recover of 0.4.0 failed on an upgraded server](old-recover-fails-on-an-upgraded-server.md)
+- [An overruled undelete handed a membership to a stranger](overruled-undelete-left-a-value-waiting.md)
 - [A purge forgot what an undelete cannot carry](purge-forgets-what-an-undelete-cannot-carry.md)
 - [Recover added again an entry that was deleted while it ran](recover-adds-again-an-entry-deleted-while-it-runs.md)
 - [A recovery added again an entry that the bin still had](recover-adds-again-what-the-bin-could-undelete.md)
@@ -589,10 +642,12 @@
 - [Recover erases an attribute that was renamed](recover-erases-an-attribute-that-was-renamed.md)
 - [A recover erased another site's undelete](recover-erases-an-undelete-of-another-site.md)
 - [Recovering erased values whose definition was deleted](recover-erases-values-whose-definition-is-deleted.md)
+- [Recover failed on a long memberURL](recover-failed-on-a-long-value.md)
 - [A recovery gave a renamed member's place to a newcomer](recover-gives-a-late-members-place-to-a-namesake.md)
 - [Recover gives a name to a conflict's loser](recover-gives-a-name-to-the-conflicts-loser.md)
 - [`recover` made a newcomer an administrator](recover-gives-a-role-to-a-namesake.md)
 - [Recover gave a waiting member's place to a namesake](recover-gives-a-waiting-members-place-to-a-namesake.md)
+- [Recover ignored the option of a named attribute](recover-ignored-an-attributes-option.md)
 - [Recover was refused over a password's class](recover-is-refused-over-a-passwords-class.md)
 - [Recover left a renumbered entry deleted](recover-leaves-a-renumbered-entry-deleted.md)
 - [A recovery brought back a role from after the backup](recover-leaves-a-role-given-since-the-backup.md)
@@ -614,6 +669,7 @@
 - [A recover stripped the parameters of a token that it kept](recover-strips-the-parameters-of-a-kept-token.md)
 - [A recover in each of two cut-off sites repeated unique IDs](recover-twice-repeats-unique-ids.md)
 - [Recovering a rule ended a scope that had been deleted during the backup](recover-unbinds-a-scope-that-was-in-the-bin.md)
+- [Recover woke a dormant account](recover-woke-a-dormant-account.md)
 - [Recover did not follow a renamed class](recover-writes-a-renamed-class-by-its-old-name.md)
 - [`recover` wrote one attribute's values into another](recover-writes-values-into-another-attribute.md)
 - [A recovered loser takes a waiting member](recovered-loser-takes-a-waiting-member.md)
@@ -631,6 +687,8 @@
 - [An undelete missed a server that had purged the tombstone](undelete-misses-a-purged-tombstone.md)
 - [An undelete missed a server that had purged the tombstone](undelete-misses-server-that-purged.md)
 - [The undelete of an old unit took a live member's group](undelete-of-an-old-unit-takes-a-live-members-group.md)
+- [An undelete of the administrators' group promotes others](undelete-of-the-administrators-group-promotes-others.md)
+- [An undelete revived an expired membership](undelete-revived-a-purged-members-expired-membership.md)
 - [An undelete revived a leaver who was deleted just before the mistake](undelete-revives-a-leaver-deleted-just-before.md)
 - [A second undelete revived leavers](undelete-run-twice-revives-leavers.md)
 - [An undelete took an administrator's certificate name](undelete-takes-an-administrators-certificate-name.md)
@@ -645,9 +703,11 @@
 - [A clone with its original's host name pushed the original through a hundred identities](a-clone-kept-its-originals-host-name.md)
 - [A clone waited for another's whole fetch](a-clone-waited-for-a-whole-fetch.md)
 - [A server that had once been a clone rested after a revert](a-reverted-clone-gave-way.md)
+- [A server that stays behind keeps its port open](a-server-that-stays-behind-reopens-its-port.md)
 - [Both sides of a partition trim, and never converge](both-sides-trim-after-an-unseen-revert.md)
 - [Busy wan and site revert lose writes](busy-wan-and-site-revert-lose-writes.md)
 - [A clone of the set-up image founded a second cluster](clone-of-the-set-up-image-founds-a-second-cluster.md)
+- [A new clone waited for a discarded one](clone-waited-for-a-discarded-clone.md)
 - [Clone waits for expired clones](clone-waits-for-expired-clones.md)
 - [Clones that have left stay voters](clones-that-have-left-stay-voters.md)
 - [Servers that are all put back from copies open without the later writes](copies-put-back-on-every-server-open.md)
@@ -667,6 +727,8 @@
 - [A paged search put a live unit in LostAndFound](paged-search-puts-live-ou-in-lost-and-found.md)
 - [The help desk does not find a person who was deleted with her unit](person-who-was-deleted-with-her-unit-is-not-found.md)
 - [A reader without a witness answered once the writer had restarted](reader-without-a-witness-forgets-a-restarted-writer.md)
+- [A `reopen` shut out a sound server, with its writes](reopen-shut-out-a-sound-server.md)
+- [Servers stayed closed after a `reopen` beside an archive](reopened-servers-waited-again.md)
 - [A restarted first server never founded the cluster](restarted-first-server-never-founds.md)
 - [A revert of a paused server that was starting ended it](revert-of-a-paused-server-that-is-starting-ends-it.md)
 - [A revert past a removal and a restart closed a pair](revert-past-a-removal-and-a-restart-close-a-pair.md)
@@ -702,6 +764,8 @@
 - [A rule that forgot its removed scopes covered everything](forgotten-scopes-cover-everything.md)
 - [A group's editor could switch off anyone's lockout](group-editor-grants-a-milder-policy.md)
 - [A hidden member stopped a replace in a group with a policy](hidden-member-stops-a-replace-in-a-group-with-a-policy.md)
+- [The history names a once hidden member after her delete](history-names-a-once-hidden-member-after-her-delete.md)
+- [The history tells what read rules hide](history-tells-what-read-rules-hide.md)
 - [The image of a removed clone gets the new secret](image-of-a-removed-clone-gets-the-new-secret.md)
 - [An in-chain filter read hidden values](in-chain-filter-reads-hidden-values.md)
 - [A key reader got an administrator's NT hash](key-reader-gets-an-administrators-nt-hash.md)
@@ -721,7 +785,9 @@
 - [A negated term on tokenGroups admits a member of a hidden group](negated-token-groups-admit-a-member-of-a-hidden-group.md)
 - [A new equality rule brought back a value that was removed before format 4](new-rule-brings-back-an-old-removal.md)
 - [A new secret inherited the old token's drift](new-secret-inherits-the-old-tokens-drift.md)
+- [An operator rotates the cluster secret, or stops it from being replaced](operator-decides-over-the-cluster-secret.md)
 - [An orphaned read rule stopped hiding](orphaned-read-rule-stops-hiding.md)
+- [An owner joins the readers while a read rule is in the recycle bin](owner-joins-the-readers-while-a-read-rule-is-in-the-bin.md)
 - [A new password was refused behind a photo](photo-on-a-slow-line-hides-the-next-sites-password-reset.md)
 - [A proxy acted for accounts that could not sign in](proxy-acts-for-accounts-that-cannot-sign-in.md)
 - [A proxy reset a principal that gets others' tickets](proxy-resets-a-principal-that-may-delegate.md)
@@ -741,6 +807,7 @@
 - [The structural class showed a hidden class](structural-class-shows-a-hidden-class.md)
 - [A subtree administrator deleted an admitted group](subtree-administrator-deletes-admitted-group.md)
 - [A subtree administrator renamed an administrator](subtree-administrator-renames-administrators.md)
+- [A subtree is open while a role's group is in the recycle bin](subtree-is-open-while-a-roles-group-is-in-the-bin.md)
 - [A taken number named a hidden entry](taken-number-names-hidden-entry.md)
 - [Two imported denials show what each hid](two-imported-denials-show-what-each-hid.md)
 - [A wider rule on a subtype beat a deeper rule](wider-rule-on-subtype-beats-deeper-rule.md)
@@ -748,23 +815,30 @@
 ## Searches and the LDAP protocol
 
 - [A source that read its layers slowly was kept](a-source-that-read-slowly-was-kept.md)
+- [A compare-and-set that added first gave a number twice](compare-and-set-that-adds-first.md)
 - [A compare saw half of a modify](compare-sees-half-of-a-modify.md)
 - [Edits of a large netgroup stalled sign-ins](edits-of-a-large-netgroup-stall-sign-ins.md)
+- [A read denied what a failed condition had just said](failed-condition-is-denied-by-the-next-read.md)
 - [Large requests were never read](large-requests-are-never-read.md)
+- [Large requests to the admin port ended a server](large-requests-end-a-server.md)
 - [New sign-ins and ends met older features](new-sign-ins-and-ends-met-older-features.md)
 - [A short pause behind photos stops sign-ins](pause-behind-photos-stops-sign-ins.md)
 - [Post-read gave another server's uSNChanged](post-read-gives-another-servers-usn.md)
 - [A post-read showed an old uSNChanged](post-read-shows-old-usn.md)
 - [Forms that the RFCs allow, and few clients send, went wrong](rare-forms-of-requests-are-refused.md)
+- [A read showed a write that never counted](read-shows-a-write-that-never-counts.md)
 - [Reads walked what is kept for good, and held up the writer](reads-walk-what-is-kept-for-good.md)
+- [A search with deleted entries repeated some and missed others](search-with-deleted-entries-repeats-and-misses.md)
 - [A server that was opened for reads kept its old settings](server-opened-for-reads-ignores-refuse-and-saves-alone.md)
 - [The session client went backward in a streamed search](session-client-goes-backward-in-a-streamed-search.md)
 - [Session that only read is refused for ever](session-that-only-read-is-refused-for-ever.md)
 - [Sorted pages give an entry out of order](sorted-pages-give-an-entry-out-of-order.md)
+- [A substring search prepared a fresh value twice](substring-search-prepares-a-fresh-value-twice.md)
 - [The survivor of two cannot read what was last written](survivor-of-two-cannot-read-what-was-last-written.md)
 
 ## Sites, leases and voters
 
+- [A backlog of a few large changes crosses the WAN on every link](a-backlog-of-few-large-changes-crosses-on-every-link.md)
 - [A busy relay makes a heal fetch twice](a-busy-relay-makes-a-heal-fetch-twice.md)
 - [A heal began again and again](a-heal-begins-again-and-again.md)
 - [A lossy server votes its only mate out](a-lossy-server-votes-its-only-mate-out.md)
@@ -772,7 +846,9 @@
 - [A site saved alone while another site was in reach](a-site-saves-alone-beside-a-reachable-site.md)
 - [A stall or a new panel at a WAN cut holds up a server's reads (fixed)](a-stall-at-a-wan-cut-holds-up-reads.md)
 - [A small backlog crossed the WAN twice at a heal](backlog-crossed-twice-at-a-heal.md)
+- [A backlog crosses the WAN again for the history](backlog-crosses-again-for-the-history.md)
 - [Broken WAN connection stops sign-ins behind photos](broken-wan-connection-stops-sign-ins-behind-photos.md)
+- [A crash beside a slow site undid conditional writes](crash-beside-a-slow-site.md)
 - [A cut-off site rejoined at every turn](cut-off-site-rejoins-at-every-turn.md)
 - [A feed, the console and a long search showed a change before the site did](early-entries-show-a-change-before-the-site.md)
 - [The end of a backlog held up writes](end-of-a-backlog-holds-up-writes.md)
@@ -791,6 +867,7 @@
 - [Refusing site shows a doomed write after a pause](refusing-site-shows-a-doomed-write-after-a-pause.md)
 - [Refusing site shows a write that it then loses](refusing-site-shows-a-write-that-it-then-loses.md)
 - [A removed site opened again](removed-site-opens-again.md)
+- [A restart of the source makes a backlog cross the WAN again](restart-of-the-source-makes-a-backlog-cross-again.md)
 - [A restarted mate let a site save alone early](restarted-mate-lets-a-site-save-alone-early.md)
 - [A reader missed what a restarted writer had saved](restarted-writers-lease-hides-its-last-run.md)
 - [A second site got no voter after a death and a restart](second-site-gets-no-voter-after-a-death-and-a-restart.md)
@@ -807,6 +884,7 @@
 - [A thawed server was stale if its mate had been down](thawed-server-is-stale-if-its-mate-was-down.md)
 - [The end of a WAN link lost its mates, and kept the link](the-end-of-a-wan-link-lost-its-mates.md)
 - [Three dead servers cut off another site](three-dead-servers-cut-off-another-site.md)
+- [The time went back though a voter's clock was ahead](time-goes-back-though-a-voter-is-ahead.md)
 - [A voter that is apart from its site does not vote](voter-apart-from-its-site-does-not-vote.md)
 - [Live voters were dropped when the third site came back](voters-across-a-broken-line-are-dropped-when-the-third-returns.md)
 - [Voters voted each other out across a broken line](voters-vote-each-other-out-across-a-broken-line.md)
@@ -823,10 +901,12 @@
 - [The demo failed sign-ins on two cores](demo-fails-on-two-cores.md)
 - [The memory test read in the middle of its flood](memory-test-reads-in-the-middle-of-its-flood.md)
 - [A proxy tested passwords through the history](proxy-tests-passwords-through-the-history.md)
+- [The upgrade's rehearsal failed if a site was slow to start](rehearsal-fails-if-a-site-is-slow-to-start.md)
 - [The rehearsal of an upgrade meets a read-only server's new copy](rehearsal-meets-a-read-only-servers-new-copy.md)
 - [The seeds queued behind other tests](seeds-queued-behind-other-tests.md)
 - [The short audit tried exports and backups only by chance](short-audit-tries-copies-only-by-chance.md)
 - [The simulator expected a session to outlive its only site](simulator-expected-a-session-to-outlive-its-only-site.md)
+- [The test of a cut-off site met a stall](site-test-met-a-stall.md)
 - [The test of 389-ds failed where that server is installed](test-of-389-ds-fails-where-it-is-installed.md)
 - [A test relied on how far ldapsearch scrolls](test-relied-on-how-far-ldapsearch-scrolls.md)
 - [A test waited for a thread that missed its interrupt](test-waited-for-a-thread-that-missed-its-interrupt.md)
@@ -841,9 +921,11 @@
 - [The audit log could lose lines without saying so](audit-log-loses-lines-uncounted.md)
 - [The audit log lost lines to a crash and to a flood](audit-log-loses-lines.md)
 - [The audit log left out refusals](audit-log-omits-refusals.md)
+- [Audited reads that leave no line](audited-reads-that-leave-no-line.md)
 - [A dead collector and a restart lost audit lines](dead-collector-and-a-restart-lose-audit-lines.md)
 - [A frozen audit disk blocked a network thread](frozen-audit-disk-blocks-a-network-thread.md)
 - [Memberships told of audited attributes, and left no line](memberships-tell-of-audited-attributes-with-no-line.md)
+- [One failed sign-in stops jq at its audit line](one-failed-sign-in-stops-jq-at-its-audit-line.md)
 - [One large write stopped the audit collector](one-large-write-stops-the-audit-collector.md)
 - [A restart lost audit lines for a hung collector](restart-loses-audit-lines-for-a-hung-collector.md)
 
@@ -859,6 +941,7 @@
 - [A power cut after a renewal kept the server down](power-cut-after-a-renewal-keeps-the-server-down.md)
 - [A removal raised no alarm if the host supplied the secret](removal-raises-no-alarm-if-the-host-supplies-the-secret.md)
 - [A removal that left the secret passed every check](removal-that-leaves-the-secret-passes-every-check.md)
+- [A removed server got the secret after a reopen](removed-server-gets-the-secret-after-a-reopen.md)
 - [A rerun of remove was refused while the old secret still worked](rerun-of-remove-is-refused-while-the-old-secret-works.md)
 - [Reverts ended the alarm of an owed rotation](reverts-end-the-alarm-of-an-owed-rotation.md)
 - [A rotation gave the secret to a holder of the old one](rotation-gives-the-secret-to-a-holder-of-the-old-one.md)
@@ -893,6 +976,7 @@
 - [The help desk could not reset someone who reads no more than it does](help-desk-cannot-reset-someone-who-reads-no-more.md)
 - [The help desk is told to remove a healthy server](help-desk-is-told-to-remove-a-healthy-server.md)
 - [The help desk read what a rule hides](help-desk-reads-what-a-rule-hides.md)
+- [One account filled the console's sessions](one-account-fills-the-consoles-sessions.md)
 - [Opening a large group's page ended the server](opening-a-large-group-in-the-console-kills-server.md)
 - [The help desk's page lacks a person's dynamic groups](page-lacks-a-persons-dynamic-groups.md)
 - [The scrub missed damage under cached pages](scrub-misses-damage-under-the-page-cache.md)
@@ -903,13 +987,26 @@
 
 - [One odd value stopped an OpenLDAP consumer](accented-gecos-stops-openldap-consumer.md)
 - [Any edit let a disabled account sign in on an OpenLDAP consumer](any-edit-opens-disabled-account-on-openldap.md)
+- [The change log began again for ever after a `reopen`](change-log-began-again-for-ever.md)
+- [The change log began again for a new attribute](change-log-begins-again-for-a-new-attribute.md)
+- [The change log began again for a purged leaver](change-log-begins-again-for-a-purged-leaver.md)
 - [A look at the root DSE began the change log](change-log-begins-for-any-look-at-the-root.md)
 - [The change log's stand-in deletes told too much, and too little](change-log-deletes-under-a-stand-in.md)
+- [The change log had modifies without edits](change-log-has-a-modify-without-edits.md)
+- [The change log had hidden records that parsers refuse](change-log-has-hidden-records-that-parsers-refuse.md)
 - [The change log was silent on a lifted read rule](change-log-is-silent-on-a-lifted-rule.md)
 - [A reader's copy of the change log went wrong in silence](change-log-is-silent-when-sight-changes.md)
+- [The change log was silent while it was stuck](change-log-is-silent-while-it-is-stuck.md)
+- [The change log kept a conflict that only the full read saw](change-log-keeps-a-conflict-that-only-the-full-read-saw.md)
 - [The change log kept a name that it had told early](change-log-keeps-a-name-that-it-told-early.md)
+- [The change log kept a name that only the full read saw](change-log-keeps-a-name-that-only-the-full-read-saw.md)
+- [The change log kept values that name an entry of the configuration](change-log-keeps-values-that-name-the-configuration.md)
+- [The change log left a removed certificate in a copy](change-log-leaves-a-removed-certificate.md)
+- [The change log misread some lower bounds](change-log-misreads-a-lower-bound.md)
 - [The change log missed a new name below a unit that moved on](change-log-misses-a-name-below-a-unit-that-moves-on.md)
 - [The change log missed a value that a losing rename took](change-log-misses-a-value-that-a-losing-rename-takes.md)
+- [The change log missed the `name` that follows a rename](change-log-misses-the-name-that-follows-a-rename.md)
+- [The change log said that a disabled account was enabled](change-log-says-that-a-disabled-account-is-enabled.md)
 - [The change log showed hidden values once their unit had moved](change-log-shows-a-moved-units-values.md)
 - [The change log showed hidden values after a move](change-log-shows-hidden-values-after-a-move.md)
 - [The change log named a conflict's loser by the winner's name](change-log-tells-a-loser-by-its-winners-name.md)
@@ -986,6 +1083,7 @@
 
 ## The order of writes
 
+- [A busy attribute beat a later write](busy-attribute-beats-a-later-write.md)
 - [A source's crash undid the last write of a pipeline](crash-of-a-source-undoes-the-last-write-of-a-pipeline.md)
 - [Fast writes beat a later write](fast-writes-beat-a-later-write.md)
 - [A pipeline's last response took the session back](last-response-of-a-pipeline-takes-the-session-back.md)
@@ -1016,12 +1114,14 @@
 - [A server's own write refuses a waiting delete](servers-own-write-refuses-a-waiting-delete.md)
 - [A short freeze refused writes that had no rival](short-freeze-refuses-writes-with-no-rival.md)
 - [A split site let a frozen write undo a newer one](split-site-lets-a-frozen-write-undo-a-newer-one.md)
+- [When the two oldest servers freeze together, writes wait for half a second](the-two-oldest-freeze-together.md)
 - [An unanswered write undid the next of its pipeline](unanswered-write-undoes-the-next-of-its-pipeline.md)
 - [A waiting add of a key outlived a newer replace](waiting-add-of-a-key-outlives-a-newer-replace.md)
 - [A waiting delete erased a newer, saved edit](waiting-delete-erases-a-newer-saved-edit.md)
 - [A waiting delete takes a newer member with it](waiting-delete-takes-a-newer-member.md)
 - [A waiting end undid a newer removal of the end](waiting-end-undoes-a-newer-removal-of-the-end.md)
 - [A waiting tree delete took newer entries](waiting-tree-delete-takes-newer-entries.md)
+- [A waiting write borrowed a newer version](waiting-write-borrows-a-version.md)
 - [A waiting write landed on a newer namesake](waiting-write-lands-on-a-newer-namesake.md)
 - [A write just after a pause that no clock shows was dated early](write-after-a-hidden-pause-is-dated-early.md)
 - [The write of a client that had closed undid a newer one](write-of-closed-client-undoes-newer-one.md)
@@ -1043,6 +1143,7 @@
 - [A site's own class was not found if given by its OID](own-class-given-by-oid-is-not-found.md)
 - [Three entries had one name in a site's own attribute](own-naming-attribute-gives-three-entries-one-name.md)
 - [A naming attribute of one's own ignores case](own-naming-attribute-ignores-case.md)
+- [A partition took the definition of a DN attribute, and nothing said so](partition-took-a-definition-unlisted.md)
 - [The published schema broke RFC 4512](published-schema-breaks-rfc-4512.md)
 - [A definition clashed with its own stand-in](real-definition-clashes-with-its-own-stand-in.md)
 - [Real schema files were refused, or partly ignored](real-schema-files-are-refused.md)
@@ -1058,6 +1159,7 @@
 - [`drain` passed both keepers, and the history was lost](drain-passes-both-keepers-and-the-history-is-lost.md)
 - [The history could keep a disk full](history-could-keep-a-disk-full.md)
 - [The help desk's history shows a hidden membership once its group is deleted](history-shows-a-hidden-membership-once-its-group-is-deleted.md)
+- [The history shows hidden values if the move out was pipelined](history-shows-hidden-values-of-pipelined-movers.md)
 - [The history stored a secret](history-stores-a-secret.md)
 - [A later undo brought back what an earlier one had undone](later-undo-brings-back-what-an-earlier-one-undid.md)
 - [A second site retired the only keeper that had the history](second-site-retires-the-only-keeper-with-the-history.md)
@@ -1076,6 +1178,9 @@
 - [An undo brings back a value that a conditional replace removed](undo-brings-back-a-value-that-a-conditional-replace-removed.md)
 - [An undo brought back a value that was respelled and then deleted](undo-brings-back-a-value-that-was-respelled-and-then-deleted.md)
 - [An undo brought back what another site had changed before the job](undo-brings-back-what-another-site-had-changed-before.md)
+- [An undo took the successor of a renamed account for the author](undo-chose-the-successor-of-a-renamed-author.md)
+- [An undo found nothing once the job's account was made anew](undo-chose-the-wrong-account-of-a-name.md)
+- [An undo deleted accounts that others had listed](undo-deleted-accounts-that-others-had-listed.md)
 - [An undo deletes an account that gets a Unix group while it runs](undo-deletes-an-account-that-gets-a-unix-group-while-it-runs.md)
 - [An undo deleted an account that had joined a POSIX group](undo-deletes-an-account-that-joined-a-posix-group.md)
 - [An undo deleted an account that joined a group while it ran](undo-deletes-an-account-that-joins-a-group-while-it-runs.md)
@@ -1084,11 +1189,13 @@
 - [An undo deletes entries that others use in rarer ways](undo-deletes-entries-that-others-use-in-rarer-ways.md)
 - [An undo disabled an enabled account](undo-disables-an-enabled-account.md)
 - [An undo empties a group that the job added](undo-empties-a-group-that-the-job-added.md)
+- [An undo could end before other sites showed its writes](undo-ended-before-other-sites-showed-it.md)
 - [An undo erased a manager that the author had only written again](undo-erases-a-manager-that-was-written-again.md)
 - [An undo exited 0 with a second factor gone](undo-exits-0-with-a-deleted-shared-secret.md)
 - [An undo exited 0 with values not put back](undo-exits-0-with-values-not-put-back.md)
 - [Undo left bad values, and beat good ones](undo-forgets-its-own-writes.md)
 - [An undo gave a renamed account its old uid too](undo-gives-a-renamed-account-its-old-uid-too.md)
+- [An undo ignored what a void name had done to others](undo-ignored-what-a-void-name-had-taken.md)
 - [An undo in a cut erased a later conditional write](undo-in-a-cut-erases-a-later-conditional-write.md)
 - [An undo kept a job's copy of an account whose group had been saved](undo-keeps-a-jobs-copy-of-an-account-whose-group-was-saved.md)
 - [An undo kept a thief's password once the other was deleted](undo-keeps-the-thiefs-password-once-the-other-is-deleted.md)
@@ -1102,12 +1209,18 @@
 - [An undo left the author's password if a number was taken](undo-leaves-the-authors-password-if-a-number-is-taken.md)
 - [An undo left the author's password working](undo-leaves-the-authors-password-working.md)
 - [An undo left the author's value once its attribute had a new first name](undo-leaves-the-authors-value-after-a-new-first-name.md)
+- [An undo left the job a way into the accounts that it had added](undo-left-the-jobs-way-in.md)
+- [An undo lifted a second factor that the job had not set](undo-lifted-a-second-factor.md)
 - [`undo` lifted a bar unasked](undo-lifts-a-bar-unasked.md)
 - [`undo` lifts a running lockout](undo-lifts-a-running-lockout.md)
+- [An undo of one change ran its server out of heap](undo-loaded-a-whole-history.md)
 - [An undo lost a renamed `uniqueMember` with a UID](undo-loses-a-renamed-unique-member-with-a-uid.md)
 - [An undo loses a URL whose unit took the name of a deleted one](undo-loses-a-url-whose-unit-took-the-name-of-a-deleted-one.md)
 - [An undo loses an unseen replace beside a delete](undo-loses-an-unseen-replace-beside-a-delete.md)
 - [An undo made a timed membership permanent](undo-makes-a-timed-membership-permanent.md)
+- [An undo brought back values that a correction had ended](undo-missed-a-correction-of-several-values.md)
+- [An undo missed changes that were made while it ran](undo-missed-changes-made-while-it-ran.md)
+- [An undo missed four kinds of waiting value](undo-missed-four-kinds-of-waiting-value.md)
 - [An undo missed a change of case in a deleted entry's name](undo-misses-a-change-of-case-in-a-deleted-entrys-name.md)
 - [Undo missed a proxy's large tree delete](undo-misses-a-proxys-large-tree-delete.md)
 - [An undo always exits 1 if an added entry once had a unique value](undo-never-ends-if-an-added-entry-had-a-unique-value.md)
@@ -1118,13 +1231,21 @@
 - [An undo of merged units left a dynamic group on the wrong one](undo-of-merged-units-leaves-a-dynamic-group-on-the-wrong-one.md)
 - [The undo of two jobs kept an account that the first had added](undo-of-two-jobs-keeps-an-account-that-the-first-added.md)
 - [The undo of two jobs leaves out a key](undo-of-two-jobs-leaves-out-a-key.md)
+- [An undo overruled a later replace of the classes](undo-overruled-a-replace-of-classes.md)
 - [An undo overruled a later replace of a group's members](undo-overrules-a-later-replace-of-the-members.md)
+- [An undo put back a member whom someone had removed by name](undo-put-back-a-member-removed-by-name.md)
+- [An undo put a member with a UID back past a later replace](undo-put-back-a-unique-member-with-a-uid.md)
 - [An undo put back a key that a later replace had ruled out](undo-puts-back-a-key-that-a-later-replace-had-ruled-out.md)
 - [An undo put back the loser of an earlier merge](undo-puts-back-the-loser-of-an-earlier-merge.md)
 - [An undo put back the replace that had lost a cut](undo-puts-back-the-replace-that-lost-a-cut.md)
+- [An undo removed a definition that a deleted entry needed](undo-removed-a-definition-that-the-bin-needed.md)
+- [An undo removed definitions that values needed](undo-removed-definitions-in-use.md)
 - [An undo stripped an added entry that someone had undeleted](undo-strips-an-added-entry-that-someone-has-undeleted.md)
 - [`undo` took minutes over accounts that one role lists](undo-takes-minutes-over-accounts-in-one-role.md)
 - [An undo takes the author's own write for a later one](undo-takes-the-jobs-own-write-for-a-later-one.md)
+- [An undo took an account for its own namesake](undo-took-an-account-for-its-own-namesake.md)
+- [An undo made a timed membership permanent after an extension](undo-took-an-extension-for-a-replace-of-all-ends.md)
+- [An undo put a deleted member back past a later replace](undo-undeleted-a-member-past-a-replace.md)
 - [An undo voided a password that was set just before the author's](undo-voids-an-own-password-set-just-before.md)
 - [An undo voided passwords that others had set](undo-voids-passwords-that-others-set.md)
 - [An undo woke every dormant account](undo-wakes-every-dormant-account.md)
@@ -1134,10 +1255,12 @@
 
 - [A few letters do not match their capitals](a-few-letters-do-not-match-their-capitals.md)
 - [A server whose disk hung kept its loan or slot](a-hung-borrower-kept-its-loan.md)
+- [A proposed list of members waits for ever for a server that hangs](a-list-waits-for-ever-for-a-hung-server.md)
 - [A mount took control records out of order](a-mount-takes-control-records-out-of-order.md)
 - [A moving WAN link shortens the five seconds (open)](a-moving-link-shortens-the-five-seconds.md)
 - [A server that was left out asked without a pause](a-server-that-was-left-out-asked-without-pause.md)
 - [A slow server holds up its chain](a-slow-server-holds-up-its-chain.md)
+- [A server that wakes from a pause stands still, and as the root stops its site's writes](a-woken-server-stands-still.md)
 - [A write that had crossed said `saved alone`](a-write-that-had-crossed-said-saved-alone.md)
 - [An account with two values of nsAccountLock signed in](account-with-two-values-of-nsaccountlock-signs-in.md)
 - [An add erased values that were imported under an alias](add-erases-values-imported-under-an-alias.md)
@@ -1146,14 +1269,20 @@
 - [Certificates in two encodings lost concurrent edits](certificates-in-two-encodings-lose-concurrent-edits.md)
 - [One change could be too large for other servers](change-too-large-for-its-cluster.md)
 - [A change that was too large to send stopped its server for good](change-too-large-to-send-wedges-its-server.md)
+- [A closed range of a computed attribute found nobody](closed-range-of-a-view-finds-nobody.md)
+- [ConnId kept a leaver whose name has a comma](connid-keeps-a-leaver-with-a-comma.md)
 - [A cut during a sync deletes what was fetched](cut-during-a-sync-deletes-fetched-files.md)
+- [The DNS recipe failed in three ways](dns-records-that-clients-cannot-use.md)
 - [A dry run had checks of its own](dry-run-had-checks-of-its-own.md)
 - [Entries that a command makes on first use](entries-made-on-first-use.md)
 - [An entry that is added twice](entry-added-twice.md)
 - [A cluster's first adds crowded the real load](first-adds-crowded-the-real-load.md)
 - [A flood kept other clients from large entries](flood-keeps-other-clients-from-large-entries.md)
 - [A forced change refused a modify that added the new password first](forced-change-refuses-add-then-delete.md)
+- [Going back enrolled a stolen read-only server again](going-back-enrolled-a-stolen-server-again.md)
+- [By default the history held 18 hours, and not 90 days](history-held-hours-and-not-days.md)
 - [An index that was built while a mount waited missed its entries](index-built-during-a-mount-misses-its-entries.md)
+- [An index lacked the values of an alias that came during its build](index-lacks-an-alias-that-came-during-its-build.md)
 - [A later delete lost to a value that another site stored as a reference](later-delete-loses-to-a-stray-dn-value.md)
 - [Losing two of six servers stopped writes for 3 s](losing-two-of-six-stops-writes-for-seconds.md)
 - [A machine with a certificate no longer signed in](machine-with-a-certificate-no-longer-signs-in.md)
@@ -1164,8 +1293,10 @@
 - [numSubordinates was never returned](numsubordinates-is-never-returned.md)
 - [An old grant answers a new ask](old-grant-answers-a-new-ask.md)
 - [A reset connection let a server show an old value](old-value-after-one-connection-breaks.md)
+- [One bad bit and a power cut closed every server](one-bad-bit-closed-every-server.md)
 - [A pause refused a whole queue of additions](pause-refuses-a-queue-of-additions.md)
 - [Periodic tasks ended at their first failure](periodic-tasks-end-at-their-first-failure.md)
+- [A person whose uid is admin cannot act as herself](person-whose-uid-is-admin-cannot-act-as-herself.md)
 - [SASL PLAIN refused the account's own DN](plain-refuses-the-accounts-own-dn.md)
 - [Readers had to guess what an edit meant](readers-guess-what-an-edit-meant.md)
 - [A new equality rule made a saved value vanish](redefinition-drops-a-live-value.md)
@@ -1179,6 +1310,7 @@
 - [A server that is removed during a cut signs in deleted users](server-that-is-removed-in-a-cut-signs-in-deleted-users.md)
 - [A server without the cluster's time signed in an account that had ended](server-without-the-clusters-time-signs-in-an-ended-account.md)
 - [A sign-in in a cut does not end the source's count of typos](sign-in-in-a-cut-does-not-end-the-sources-count.md)
+- [A slow write escaped the check after a stall](slow-rival-escapes-the-check-after-a-stall.md)
 - [Writes seemed to have become slow during a cut](slow-writes-of-a-generated-cut.md)
 - [A server with a long journal that no run had written threw at its start](summary-before-the-first-run.md)
 - [Unclear answers in a race without a fault (open)](unclear-answers-in-a-race-without-a-fault.md)
