@@ -126,7 +126,7 @@ final class BacklogPayloads {
     edits.add(
         replace(Types.PWD_CHANGED_TIME.name(), timeOf(write)),
         earlier == null ? List.of() : List.of(timeOf(earlier)));
-    edits.add(new Edit.Replace("sambaNTPassword", List.of()), Prior.Kind.WITHHELD);
+    edits.add(new Edit.Replace("sambaNTPassword", List.of()), Prior.Kind.IMPLIED);
     edits.add(
         new Edit.Restate(Types.PWD_ACCOUNT_LOCKED_TIME.name(), 1, List.of()), Prior.Kind.IMPLIED);
     edits.add(new Edit.Replace(Types.LOCKOUT_END.name(), List.of()), Prior.Kind.IMPLIED);
