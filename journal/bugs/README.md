@@ -901,6 +901,7 @@
 - [The demo failed sign-ins on two cores](demo-fails-on-two-cores.md)
 - [The memory test read in the middle of its flood](memory-test-reads-in-the-middle-of-its-flood.md)
 - [A proxy tested passwords through the history](proxy-tests-passwords-through-the-history.md)
+- [The rehearsal's clients started too late](rehearsal-clients-started-too-late.md)
 - [The upgrade's rehearsal failed if a site was slow to start](rehearsal-fails-if-a-site-is-slow-to-start.md)
 - [The rehearsal of an upgrade meets a read-only server's new copy](rehearsal-meets-a-read-only-servers-new-copy.md)
 - [The seeds queued behind other tests](seeds-queued-behind-other-tests.md)
