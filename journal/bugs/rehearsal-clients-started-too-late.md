@@ -4,4 +4,6 @@
 
 **Cause.** The machines agree on a start before they launch their clients, so a client had 7 s and a warm-up of 5 s to start its JVM and touch its heap. The first load comes while the tests on real processes start their own servers.
 
-**Change.** The rehearsal warms up for 15 s. No check has changed. The exact fix, to agree on the start once every client has said that it is ready, is not made.
+**Tried and undone.** A warm-up of 15 s changes the timing of a fault test and only makes the race rarer.
+
+**Open.** The machines should agree on the start once every client has said that it is ready.

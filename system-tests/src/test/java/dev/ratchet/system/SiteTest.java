@@ -97,7 +97,6 @@ class SiteTest {
     cluster.ratchet("save-alone", "site1").failsWith("is not cut off");
   }
 
-  /** A stall of the host refuses a write that waits in a partition, and only that is sent again. */
   private LDAPResult add(String server, String uid)
       throws LDAPException, LDIFException, IOException {
     try (LDAPConnection connection = cluster.connect(server)) {
@@ -105,11 +104,6 @@ class SiteTest {
               true,
               People.add(uid).lines().takeWhile(line -> !line.isBlank()).toArray(String[]::new))
           .processChange(connection);
-    } catch (LDAPException refusal) {
-      if (refusal.getMessage().contains("was frozen while this write waited")) {
-        return add(server, uid);
-      }
-      throw refusal;
     }
   }
 
