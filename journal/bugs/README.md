@@ -904,6 +904,7 @@
 - [The rehearsal's clients started too late](rehearsal-clients-started-too-late.md)
 - [The upgrade's rehearsal failed if a site was slow to start](rehearsal-fails-if-a-site-is-slow-to-start.md)
 - [The rehearsal of an upgrade meets a read-only server's new copy](rehearsal-meets-a-read-only-servers-new-copy.md)
+- [The test of a second restore waited for an old note](restore-test-waited-for-an-old-note.md)
 - [The seeds queued behind other tests](seeds-queued-behind-other-tests.md)
 - [The short audit tried exports and backups only by chance](short-audit-tries-copies-only-by-chance.md)
 - [The simulator expected a session to outlive its only site](simulator-expected-a-session-to-outlive-its-only-site.md)

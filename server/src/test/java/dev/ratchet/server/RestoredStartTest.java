@@ -69,13 +69,14 @@ final class RestoredStartTest {
   @Test
   void aSecondWholeRestoreSkipsEveryPoolThatTheFirstCouldClaim() throws Exception {
     int[] first;
+    String notedBefore = notedNumbers();
     restoreWhole("one");
     try (Server one = cluster.start("one", cluster.first);
         Server _ = cluster.start("mate", freeAddress())) {
       one.firstServing().get();
       PoolRange range = PoolRange.all(Tuning.DEFAULT.poolCount()).getFirst();
       first = ask(one, replica -> replica.ledger().claims().window(range));
-      while (!Files.exists(cluster.credentials.resolve("used-numbers"))) {
+      while (notedNumbers().equals(notedBefore)) {
         Thread.sleep(20);
       }
     }
@@ -84,6 +85,11 @@ final class RestoredStartTest {
       BitSet taken = ask(two, replica -> replica.ledger().claims().takenAndNext(0, List.of()));
       assertThat(IntStream.of(first).filter(taken::get).count()).isEqualTo(Claims.WINDOW_POOLS);
     }
+  }
+
+  private String notedNumbers() throws IOException {
+    Path note = cluster.credentials.resolve("used-numbers");
+    return Files.exists(note) ? Files.readString(note) : "";
   }
 
   private void restoreWhole(String name) throws IOException {
