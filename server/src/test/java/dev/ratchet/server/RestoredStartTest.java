@@ -12,6 +12,7 @@ import dev.ratchet.replication.record.Trust;
 import dev.ratchet.server.config.Config;
 import dev.ratchet.server.setup.FoundingTicket;
 import dev.ratchet.server.setup.Restoration;
+import dev.ratchet.server.setup.UsedPools;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,14 +70,14 @@ final class RestoredStartTest {
   @Test
   void aSecondWholeRestoreSkipsEveryPoolThatTheFirstCouldClaim() throws Exception {
     int[] first;
-    String notedBefore = notedNumbers();
     restoreWhole("one");
     try (Server one = cluster.start("one", cluster.first);
         Server _ = cluster.start("mate", freeAddress())) {
       one.firstServing().get();
       PoolRange range = PoolRange.all(Tuning.DEFAULT.poolCount()).getFirst();
       first = ask(one, replica -> replica.ledger().claims().window(range));
-      while (notedNumbers().equals(notedBefore)) {
+      UsedPools note = new UsedPools(cluster.credentials, one.secret().clusterId());
+      while (!IntStream.of(first).allMatch(note.read()::get)) {
         Thread.sleep(20);
       }
     }
@@ -85,11 +86,6 @@ final class RestoredStartTest {
       BitSet taken = ask(two, replica -> replica.ledger().claims().takenAndNext(0, List.of()));
       assertThat(IntStream.of(first).filter(taken::get).count()).isEqualTo(Claims.WINDOW_POOLS);
     }
-  }
-
-  private String notedNumbers() throws IOException {
-    Path note = cluster.credentials.resolve("used-numbers");
-    return Files.exists(note) ? Files.readString(note) : "";
   }
 
   private void restoreWhole(String name) throws IOException {
